@@ -1,25 +1,30 @@
 package dev.tiller.cli;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.methods;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import dev.tiller.core.commands.TaskReports;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.tiller.core.controller.commands.TaskReports;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.TaskTextLengths;
 import dev.tiller.server.http.views.TaskText;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jvm.PeriodicTasks;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules of the modules that ship. */
@@ -33,7 +38,9 @@ class ArchitectureTest {
     "dev.tiller.core..",
     "dev.tiller.raft..",
     "dev.tiller.server.admission..",
-    "dev.tiller.server.apply..",
+    "dev.tiller.server.context..",
+    "dev.tiller.server.node..",
+    "dev.tiller.server.planning..",
     "dev.tiller.server.health..",
     "dev.tiller.server.leader..",
     "dev.tiller.server.replica..",
@@ -89,22 +96,48 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  @Test
-  void packagesOfCoreAndWorkerHaveNoCycle() {
-    slices().matching("dev.tiller.core.(*)..").should().beFreeOfCycles().check(CLASSES);
-    slices().matching("dev.tiller.worker.(*)..").should().beFreeOfCycles().check(CLASSES);
-  }
+  /** The packages below each of these form one component, and may depend on each other. */
+  private static final Pattern COMPONENT =
+      Pattern.compile(
+          "dev\\.tiller\\.(core\\.jobs(?!\\.versions)|core\\.placement|core\\.state|worker\\.supervisor)\\b");
 
-  /** The excepted packages make up one server node, and do depend on each other. */
   @Test
-  void serverPackagesHaveNoCycleOutsideTheNode() {
-    var isInNode =
-        resideInAPackage("dev.tiller.server.[admission|apply|gateway|health|leader|replica]..");
+  void componentsHaveNoCycle() {
     slices()
-        .matching("dev.tiller.server.(**)")
+        .assignedFrom(
+            new SliceAssignment() {
+              @Override
+              public SliceIdentifier getIdentifierOf(JavaClass type) {
+                String name = type.getPackageName();
+                Matcher component = COMPONENT.matcher(name);
+                return name.matches("dev\\.tiller\\.(core|server|worker)\\..*")
+                    ? SliceIdentifier.of(component.lookingAt() ? component.group() : name)
+                    : SliceIdentifier.ignore();
+              }
+
+              @Override
+              public String getDescription() {
+                return "components";
+              }
+            })
         .should()
         .beFreeOfCycles()
-        .ignoreDependency(isInNode, isInNode)
+        .check(CLASSES);
+  }
+
+  /** Apply, snapshots and the scrubber write these fields, on a copy that is not yet published. */
+  @Test
+  void onlyTheStatePackagesAccessTheFieldsOfAState() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.tiller.core.state..")
+        .should()
+        .accessFieldWhere(
+            DescribedPredicate.describe(
+                "the target is an instance field of ClusterState",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(ClusterState.class)
+                        && !access.getName().equals("EMPTY")))
         .check(CLASSES);
   }
 
@@ -116,13 +149,12 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "dev.tiller.core.commands..",
             "dev.tiller.core.controller..",
             "dev.tiller.core.decision..",
             "dev.tiller.core.leases..",
             "dev.tiller.core.placement..",
             "dev.tiller.core.planner..",
-            "dev.tiller.core.reconcile..")
+            "dev.tiller.core.jobs..")
         .check(CLASSES);
   }
 
@@ -144,7 +176,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(DETERMINISTIC_PACKAGES)
         .or()
-        .resideInAPackage("dev.tiller.server.consensus")
+        .resideInAPackage("dev.tiller.server.log.driver")
         .should()
         .callMethodWhere(
             DescribedPredicate.describe(

@@ -3,7 +3,7 @@ package dev.tiller.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.snapshot.Snapshot;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

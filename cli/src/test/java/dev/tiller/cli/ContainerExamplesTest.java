@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import dev.tiller.protocol.transport.FreePorts;
-import dev.tiller.worker.supervisor.Linux;
-import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.process.Linux;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -11,7 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.protocol.transport.FreePorts;
-import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

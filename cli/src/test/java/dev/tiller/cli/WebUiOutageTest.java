@@ -13,7 +13,7 @@ import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.http.HttpApiServer;
-import dev.tiller.server.http.routing.RequestLimits;
+import dev.tiller.server.http.limits.RequestLimits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -16,7 +16,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admission.RefusedException;
 import dev.tiller.server.config.ServerConfig;
-import dev.tiller.server.replica.NodeStatus;
+import dev.tiller.server.context.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -21,7 +21,7 @@ import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.server.config.ServerConfig;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -25,7 +25,7 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.config.ServerConfig;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

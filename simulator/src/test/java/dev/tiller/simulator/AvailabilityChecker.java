@@ -36,7 +36,7 @@ final class AvailabilityChecker {
       return;
     }
     JobSpec spec = job.getSpec();
-    boolean runsService = spec.getType() == JobType.SERVICE && !job.job().getStopped();
+    boolean runsService = spec.getType() == JobType.SERVICE && !job.record().getStopped();
     List<Slot> available =
         job.slots().toList().stream().filter(slot -> isAvailable(before, slot)).toList();
     int availableCount = available.size();
@@ -53,7 +53,7 @@ final class AvailabilityChecker {
       }
       if (stopped.getHealthy()
           && stopped.getStopReason() != StopReason.DUPLICATE
-          && job.job().getQuarantineReason().isEmpty()
+          && job.record().getQuarantineReason().isEmpty()
           && stopped.getShutdownDelayMs() != spec.getShutdownDelayMs()) {
         throw new Violation(
             "taskId=%d of job=%s stops without its shutdown delay", stopped.getId(), job.name());

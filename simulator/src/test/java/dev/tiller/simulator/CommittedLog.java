@@ -5,7 +5,7 @@ import com.google.protobuf.TextFormat;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.apply.EntryApplier;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;

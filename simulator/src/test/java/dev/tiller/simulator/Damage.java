@@ -15,9 +15,9 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
-import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import dev.tiller.core.state.apply.TransactionApplier;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -67,7 +67,7 @@ final class Damage {
         job ->
             new JobState(
                 job.name(),
-                job.job().toBuilder().setLastChild("corrupt").build(),
+                job.record().toBuilder().setLastChild("corrupt").build(),
                 job.versions(),
                 job.slots(),
                 job.storedSummary(),
@@ -117,7 +117,7 @@ final class Damage {
     commitWrite(
         leader,
         jobName,
-        (_, job) -> JobWrite.newBuilder().addDeletedVersions(job.job().getVersion()));
+        (_, job) -> JobWrite.newBuilder().addDeletedVersions(job.record().getVersion()));
   }
 
   /**

@@ -117,7 +117,7 @@ class DamagedStateTest extends DirectedTest {
     cluster.runUntilSettled();
 
     assertThat(getRuns("large")).hasSize(3);
-    assertThat(getJob("large").job().getBlockedReason()).contains("cpu");
+    assertThat(getJob("large").record().getBlockedReason()).contains("cpu");
   }
 
   @Test

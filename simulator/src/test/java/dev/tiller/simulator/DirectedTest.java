@@ -6,7 +6,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.state.JobState;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -9,7 +9,7 @@ import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;

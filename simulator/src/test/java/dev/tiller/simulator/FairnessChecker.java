@@ -87,7 +87,7 @@ final class FairnessChecker {
     JobState job = before.findVisibleJob(write.getName());
     entryServesHeldJob |=
         job != null
-            && job.job().getBlockedReason().contains("release-hold")
+            && job.record().getBlockedReason().contains("release-hold")
             && (write.hasJob() || write.getPutSlotsCount() > 0);
     entryPlacesBulkTask |=
         largeJobs.isLarge(write.getName())
@@ -110,9 +110,9 @@ final class FairnessChecker {
           && !record.getFailed()
           && record.getWaitingSinceUs() != 0
           && !record.getBlockedReason().isEmpty()
-          && !record.getBlockedReason().equals(job.job().getBlockedReason())
+          && !record.getBlockedReason().equals(job.record().getBlockedReason())
           && after.findVisibleJob(job.name()) != null
-          && record.getVersion() == job.job().getVersion()) {
+          && record.getVersion() == job.record().getVersion()) {
         blockedJobs.put(
             job.name(), new BlockedJob(record, before.getClusterInfo().getHoldMs() > 0));
       }
@@ -139,7 +139,7 @@ final class FairnessChecker {
     if (isSystemJob != (placed.getSpec().getType() == JobType.SYSTEM)) {
       return isSystemJob;
     }
-    return waiting.job().getWaitingSinceUs() < placed.job().getWaitingSinceUs();
+    return waiting.record().getWaitingSinceUs() < placed.record().getWaitingSinceUs();
   }
 
   void endEntry(ClusterState after) {
@@ -182,7 +182,7 @@ final class FairnessChecker {
       if (fitCount == 0) {
         continue;
       }
-      if (!earlier.job().getBlockedReason().isEmpty()) {
+      if (!earlier.record().getBlockedReason().isEmpty()) {
         return true;
       }
       int totalFitCount =
@@ -203,7 +203,7 @@ final class FairnessChecker {
     Rollout rollout = blocked.record.getRollout();
     if (job == null
         || state.getClusterInfo().getHoldMs() > 0
-        || (job.getSpec().getDependsOnCount() > 0 && !job.job().getDependenciesMet())
+        || (job.getSpec().getDependsOnCount() > 0 && !job.record().getDependenciesMet())
         || (blocked.record.hasRollout()
             && (!rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED))
         || !isUsable(worker, jobName)) {

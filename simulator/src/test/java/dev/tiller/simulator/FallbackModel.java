@@ -27,7 +27,7 @@ final class FallbackModel {
   /** A history that is cut back replaces the values of the versions that it repeats. */
   private record VersionKey(String jobName, long runId, long version) {
     VersionKey(JobState job, long version) {
-      this(job.name(), job.job().getRunId(), version);
+      this(job.name(), job.record().getRunId(), version);
     }
   }
 
@@ -36,17 +36,17 @@ final class FallbackModel {
 
   /** Returns the versions of which one fills the slots that the rollout has not reached. */
   List<Fallback> listCandidates(JobState job) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
     if (stable != null) {
       return List.of(new Fallback(stable, true));
     }
-    return job.job().getRollout().getPromoted()
+    return job.record().getRollout().getPromoted()
         ? List.of()
         : candidatesByRollout.getOrDefault(getRolloutKey(job), List.of());
   }
 
   private static VersionKey getRolloutKey(JobState job) {
-    return new VersionKey(job, job.job().getRollout().getVersion());
+    return new VersionKey(job, job.record().getRollout().getVersion());
   }
 
   /** Returns a description of the task that {@code write} starts with a wrong version, or null. */
@@ -55,14 +55,14 @@ final class FallbackModel {
     JobState job = after.findVisibleJob(write.getName());
     if (job == null) {
       return null;
-    } else if (old == null || old.job().getRunId() != job.job().getRunId()) {
-      promotedRevisionsByVersion.remove(new VersionKey(job, job.job().getVersion()));
+    } else if (old == null || old.record().getRunId() != job.record().getRunId()) {
+      promotedRevisionsByVersion.remove(new VersionKey(job, job.record().getVersion()));
       return null;
-    } else if (old.job().getVersion() != job.job().getVersion()) {
+    } else if (old.record().getVersion() != job.record().getVersion()) {
       followSubmission(old, job);
       return null;
     }
-    if (job.job().getStableVersion() != 0 || listCandidates(job).isEmpty()) {
+    if (job.record().getStableVersion() != 0 || listCandidates(job).isEmpty()) {
       return null;
     }
     for (Slot slot : write.getPutSlotsList()) {
@@ -89,15 +89,15 @@ final class FallbackModel {
     Set<Long> promoted =
         new HashSet<>(
             promotedRevisionsByVersion.getOrDefault(
-                new VersionKey(old, old.job().getVersion()), Set.of()));
-    if (!old.job().hasRollout() || old.job().getRollout().getPromoted()) {
+                new VersionKey(old, old.record().getVersion()), Set.of()));
+    if (!old.record().hasRollout() || old.record().getRollout().getPromoted()) {
       promoted.add(old.getCurrentVersion().getRevision());
     } else {
       promoted.remove(old.getCurrentVersion().getRevision());
     }
     promoted.removeIf(revision -> old.findRevision(revision) == null);
-    promotedRevisionsByVersion.put(new VersionKey(job, job.job().getVersion()), promoted);
-    if (job.job().getRollout().getVersion() == job.job().getVersion()) {
+    promotedRevisionsByVersion.put(new VersionKey(job, job.record().getVersion()), promoted);
+    if (job.record().getRollout().getVersion() == job.record().getVersion()) {
       candidatesByRollout.put(getRolloutKey(job), selectCandidates(old, promoted));
     }
   }

@@ -6,7 +6,7 @@ import dev.tiller.core.model.WorkerSession;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

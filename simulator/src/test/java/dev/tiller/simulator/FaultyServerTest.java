@@ -4,7 +4,7 @@ import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Worker;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

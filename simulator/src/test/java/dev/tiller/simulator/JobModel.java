@@ -153,7 +153,7 @@ final class JobModel {
           JobState old = before.findJob(write.getName());
           Job record =
               recordsByName.getOrDefault(
-                  write.getName(), old == null ? Job.getDefaultInstance() : old.job());
+                  write.getName(), old == null ? Job.getDefaultInstance() : old.record());
           followWrite(transaction, write, byUser, record, entry.getProposedAtMs());
           recordsByName.put(
               write.getName(),
@@ -335,13 +335,15 @@ final class JobModel {
     boolean matches =
         (expected == null || actual == null)
             ? (expected == null && actual == null)
-            : (expected.version == actual.job().getVersion()
-                && expected.stopped == actual.job().getStopped()
+            : (expected.version == actual.record().getVersion()
+                && expected.stopped == actual.record().getStopped()
                 && actual.getSpec().equals(PackedSpec.pack(expected.getSpec()).spec()));
     if (!matches) {
       throw new Violation(
           "P1: job=%s is {%s}, and its commands give version=%s",
-          name, actual == null ? null : actual.job(), expected == null ? null : expected.version);
+          name,
+          actual == null ? null : actual.record(),
+          expected == null ? null : expected.version);
     }
   }
 }

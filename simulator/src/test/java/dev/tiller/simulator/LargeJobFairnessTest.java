@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +66,6 @@ class LargeJobFairnessTest extends DirectedTest {
     cluster.runUntil(
         "job=%s is blocked".formatted(jobName),
         SECOND,
-        () -> !getJob(jobName).job().getBlockedReason().isEmpty());
+        () -> !getJob(jobName).record().getBlockedReason().isEmpty());
   }
 }

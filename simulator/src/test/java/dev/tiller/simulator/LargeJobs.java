@@ -56,14 +56,16 @@ final class LargeJobs {
     if (job.getSpec().getType() == JobType.SYSTEM) {
       return false;
     }
-    return large.job().getWaitingSinceUs() != 0
-        ? large.job().getWaitingSinceUs() < job.job().getWaitingSinceUs()
+    return large.record().getWaitingSinceUs() != 0
+        ? large.record().getWaitingSinceUs() < job.record().getWaitingSinceUs()
         : vacancySequences.get(large.name()) <= vacancySequences.getOrDefault(job.name(), 0L);
   }
 
   static int countVacancies(JobState job) {
     JobSpec spec = job.getSpec();
-    return job.job().getStopped() || JobSpecs.isTemplate(spec) || spec.getType() == JobType.SYSTEM
+    return job.record().getStopped()
+            || JobSpecs.isTemplate(spec)
+            || spec.getType() == JobType.SYSTEM
         ? 0
         : spec.getCount() - job.slots().size();
   }

@@ -18,7 +18,7 @@ import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;

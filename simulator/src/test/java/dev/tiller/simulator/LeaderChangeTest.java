@@ -49,7 +49,7 @@ class LeaderChangeTest extends DirectedTest {
 
     assertThat(getRuns("service")).hasSize(12);
     assertThat(getRunningCommands()).containsOnly("v2");
-    assertThat(getJob("service").job().getRollout().getStatus())
+    assertThat(getJob("service").record().getRollout().getStatus())
         .isEqualTo(Rollout.Status.SUCCEEDED);
   }
 
@@ -63,7 +63,7 @@ class LeaderChangeTest extends DirectedTest {
     cluster.runUntil("all are healthy", 5 * SECOND, () -> countHealthy("service") == 4);
     checkEveryEntry(() -> {
       JobState job = getJob("service");
-      assertThat(job.job().getStopped() || job.getSummary().runningCount() >= 3).isTrue();
+      assertThat(job.record().getStopped() || job.getSummary().runningCount() >= 3).isTrue();
     });
     for (Machine machine : cluster.machines) {
       machine.dropsReport = report -> report.getCheckFailure() == CheckFailure.AT_THRESHOLD;
@@ -113,7 +113,7 @@ class LeaderChangeTest extends DirectedTest {
     cluster.runUntilSettled();
 
     assertThat(getRunningCommands()).containsExactly("v1", "v1", "v1");
-    assertThat(getJob("service").job().getRollout().getFailedVersion()).isEqualTo(2);
+    assertThat(getJob("service").record().getRollout().getFailedVersion()).isEqualTo(2);
   }
 
   @Test
@@ -134,7 +134,7 @@ class LeaderChangeTest extends DirectedTest {
     assertThat(runs.get(2).startNanos - runs.get(1).stopNanos)
         .isBetween(4 * SECOND, 4_200 * MILLISECOND);
     assertThat(runs.get(1).machine).isSameAs(runs.get(0).machine).isNotSameAs(runs.get(2).machine);
-    assertThat(getJob("batch").job().getFailed()).isTrue();
+    assertThat(getJob("batch").record().getFailed()).isTrue();
   }
 
   @Test

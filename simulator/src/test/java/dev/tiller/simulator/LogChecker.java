@@ -17,10 +17,10 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.apply.TransactionApplier;
+import dev.tiller.core.state.collections.IntTrie;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ final class LogChecker {
     fairness.forgetBlockedJobs();
     state
         .getJobs()
-        .forEach(job -> launchTimesByTemplate.put(job.name(), getPassedMillis(job.job())));
+        .forEach(job -> launchTimesByTemplate.put(job.name(), getPassedMillis(job.record())));
   }
 
   List<Incident> getIncidents(Incident.Kind kind) {
@@ -200,10 +200,10 @@ final class LogChecker {
     // Until the promotion, a former service's slot restarts the version that it ran, on any worker.
     boolean restartsServiceTask =
         spec.getType() == JobType.SERVICE
-            && !job.job().getRollout().getPromoted()
+            && !job.record().getRollout().getPromoted()
             && old != null
             && old.getLastEnd().getRevision() == task.getRevision();
-    if (job.job().getStopped()
+    if (job.record().getStopped()
         || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
         || !Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
@@ -216,7 +216,7 @@ final class LogChecker {
           task.getId(), job.name(), worker.id());
     }
     if (spec.getDependsOnCount() > 0
-        && !job.job().getDependenciesMet()
+        && !job.record().getDependenciesMet()
         && job.getSpec().equals(spec)) {
       throw new Violation(
           "taskId=%d of job=%s is placed before its dependencies", task.getId(), job.name());
@@ -224,7 +224,7 @@ final class LogChecker {
   }
 
   private static boolean isProven(JobState job, IntTrie<Slot> slots, long revision) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
     return (stable != null && stable.getRevision() == revision)
         || slots.toList().stream()
             .map(Slot::getTask)

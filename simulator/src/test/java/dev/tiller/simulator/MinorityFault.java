@@ -2,8 +2,8 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
-import dev.tiller.server.consensus.LogEnvironment.LogThread;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.log.driver.LogEnvironment.LogThread;
 import java.util.List;
 
 /** The faults of one server that the others must hide, each with a random strength. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Leases;
-import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.log.storage.DataDirectory;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import org.junit.jupiter.api.Test;

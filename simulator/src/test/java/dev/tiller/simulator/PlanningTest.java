@@ -13,7 +13,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.protocol.wire.Plans;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

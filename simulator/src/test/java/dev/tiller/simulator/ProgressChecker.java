@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import com.google.common.collect.Streams;
 import dev.tiller.core.decision.EquivalentRevisions;
+import dev.tiller.core.jobs.schedule.CronSchedule;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
@@ -14,11 +15,10 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
-import dev.tiller.core.planner.CronSchedule;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.Scrubber;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.scrub.Scrubber;
 import dev.tiller.simulator.FallbackModel.Fallback;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,13 +47,13 @@ final class ProgressChecker {
 
   /** Ignores the children of schedules that were due after {@code maxScheduledAtMillis}. */
   String findProblem(long maxScheduledAtMillis) {
-    return findProblem(job -> job.job().getScheduledAtMs() <= maxScheduledAtMillis);
+    return findProblem(job -> job.record().getScheduledAtMs() <= maxScheduledAtMillis);
   }
 
   /** Ignores the children of schedules, and the jobs that may {@link #runsAttemptsInTurn}. */
   String findProblemBesideAttempts() {
     return findProblem(job ->
-        job.job().getScheduledAtMs() == 0
+        job.record().getScheduledAtMs() == 0
             && !(job.isVisible()
                 && hasLimitedAttempts(job)
                 && Jobs.isFailing(state.unpackTemplate(job.getSpec().getTask()))));
@@ -139,7 +139,7 @@ final class ProgressChecker {
   }
 
   private static boolean isQuarantined(JobState job) {
-    return !job.job().getQuarantineReason().isEmpty();
+    return !job.record().getQuarantineReason().isEmpty();
   }
 
   private String checkJob(JobState job) {
@@ -150,7 +150,7 @@ final class ProgressChecker {
             .formatted(
                 job.name(),
                 problem,
-                CommittedLog.formatMessage(job.job()),
+                CommittedLog.formatMessage(job.record()),
                 job.slots().toList().stream().map(CommittedLog::formatMessage).toList());
   }
 
@@ -178,20 +178,20 @@ final class ProgressChecker {
         }
       }
     }
-    if (job.job().getStopped() || JobSpecs.isTemplate(spec) || spec.getType() == JobType.BATCH) {
+    if (job.record().getStopped() || JobSpecs.isTemplate(spec) || spec.getType() == JobType.BATCH) {
       if (hasLiveTask) {
         return "still has a task";
       }
-      if (job.job().getStopped() || job.job().getFailed()) {
-        return job.job().getFinishedAtMs() == 0 ? "is not finished" : null;
+      if (job.record().getStopped() || job.record().getFailed()) {
+        return job.record().getFinishedAtMs() == 0 ? "is not finished" : null;
       }
     }
     if (JobSpecs.isTemplate(spec)) {
       return checkSchedule(job);
     }
-    if (spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet()) {
+    if (spec.getDependsOnCount() > 0 && !job.record().getDependenciesMet()) {
       return spec.getDependsOnList().stream().allMatch(this::isFinished)
-              && job.job().getAwaitedChildrenList().stream()
+              && job.record().getAwaitedChildrenList().stream()
                   .allMatch(name -> state.findVisibleJob(name) == null || isFinished(name))
           ? "waits for finished jobs"
           : null;
@@ -202,10 +202,10 @@ final class ProgressChecker {
   private boolean isFinished(String jobName) {
     JobState job = state.findVisibleJob(jobName);
     return job != null
-        && job.job().getFinishedAtMs() != 0
+        && job.record().getFinishedAtMs() != 0
         && (!JobSpecs.isTemplate(job.getSpec())
-            || job.job().getLastChild().isEmpty()
-            || isFinished(job.job().getLastChild()));
+            || job.record().getLastChild().isEmpty()
+            || isFinished(job.record().getLastChild()));
   }
 
   private String checkTask(JobState job, Slot slot, Task task) {
@@ -237,9 +237,9 @@ final class ProgressChecker {
         .map(run -> state.findVisibleJob(run.launch.getJobName()))
         .anyMatch(job ->
             job != null
-                && job.job().getScheduledAtMs() == 0
+                && job.record().getScheduledAtMs() == 0
                 && hasLimitedAttempts(job)
-                && job.job().getWaitingSinceUs() != 0);
+                && job.record().getWaitingSinceUs() != 0);
   }
 
   /** Returns whether the job needs all its tasks, extra ones included, to reach its count. */
@@ -269,17 +269,17 @@ final class ProgressChecker {
         job.getSpec().getType() == JobType.SYSTEM
             ? slots.stream().filter(slot -> !slot.hasTask()).count()
             : vacancyCount;
-    return job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED
+    return job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
         && (awaitsSurge || (maxParallel > 0 && unavailableCount >= maxParallel));
   }
 
   private boolean isBlockedByCapacity(JobState job) {
-    return !job.job().getBlockedReason().isEmpty()
+    return !job.record().getBlockedReason().isEmpty()
         && !fitsAny(job, job.getSpec(), state.getWorkers().toList());
   }
 
   private static boolean isRolloutHeld(JobState job) {
-    Rollout.Status status = job.job().getRollout().getStatus();
+    Rollout.Status status = job.record().getRollout().getStatus();
     return status == Rollout.Status.FAILED || status == Rollout.Status.AWAITING_PROMOTION;
   }
 
@@ -292,7 +292,8 @@ final class ProgressChecker {
                     other.name().startsWith(job.name() + "@") && !isFinished(other.name()));
     return spec.hasSchedule()
             && !waits
-            && CronSchedule.findNextLaunchMillis(spec.getSchedule(), job.job().getLastLaunchAtMs())
+            && CronSchedule.findNextLaunchMillis(
+                    spec.getSchedule(), job.record().getLastLaunchAtMs())
                 <= cluster.getWallMillis()
         ? "has a launch that is due"
         : null;
@@ -324,7 +325,7 @@ final class ProgressChecker {
             && isRolloutHeld(job)
             && fallback.version().getRevision() != job.getCurrentVersion().getRevision()
             && (fallback.version().getSpec().getType() == spec.getType()
-                || !job.job().getRollout().getPromoted());
+                || !job.record().getRollout().getPromoted());
     // A held system job also keeps the slots that only the fallback version asks for.
     Set<Integer> checkedIndexes = new TreeSet<>(indexes);
     if (system && usesFallback) {
@@ -355,15 +356,15 @@ final class ProgressChecker {
       }
       blocked = true;
     }
-    if (blocked && job.job().getBlockedReason().isEmpty()) {
+    if (blocked && job.record().getBlockedReason().isEmpty()) {
       return "is blocked without a reason";
     }
     if (spec.getType() == JobType.BATCH) {
-      return blocked || indexes.isEmpty() || job.job().getFinishedAtMs() != 0
+      return blocked || indexes.isEmpty() || job.record().getFinishedAtMs() != 0
           ? null
           : "is not finished";
     }
-    return job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+    return job.record().getRollout().getStatus() == Rollout.Status.RUNNING
             && !(system && awaitsWorker(job, fallback))
         ? "has a running rollout"
         : null;
@@ -376,7 +377,7 @@ final class ProgressChecker {
   private boolean awaitsWorker(JobState job, Fallback fallback) {
     JobSpec spec = job.getSpec();
     List<WorkerState> workers = state.getWorkers().toList();
-    return !job.job().getBlockedReason().isEmpty()
+    return !job.record().getBlockedReason().isEmpty()
         && job.slots().toList().stream().noneMatch(Slot::hasTask)
         && workers.stream()
             .anyMatch(worker -> Placements.satisfiesConstraints(worker.info(), spec.getPlacement()))
@@ -393,7 +394,7 @@ final class ProgressChecker {
     if (slot == null) {
       return false;
     }
-    Rollout rollout = job.job().getRollout();
+    Rollout rollout = job.record().getRollout();
     if (slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()) {
       return slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0;
     }

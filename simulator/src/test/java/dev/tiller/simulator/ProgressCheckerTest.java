@@ -63,7 +63,7 @@ class ProgressCheckerTest extends DirectedTest {
 
     assertThat(new ProgressChecker(cluster).findProblem()).isNull();
     assertThat(getRunning("service")).hasSize(3).contains(outdated);
-    assertThat(getJob("service").job().getBlockedReason()).startsWith("no fit");
+    assertThat(getJob("service").record().getBlockedReason()).startsWith("no fit");
   }
 
   @Test
@@ -95,7 +95,7 @@ class ProgressCheckerTest extends DirectedTest {
     awaitRunning("unrelated", 0, 2 * SECOND);
 
     assertThat(getJob("service").slots().get(3)).isNull();
-    assertThat(getJob("service").job().getBlockedReason()).isNotEmpty();
+    assertThat(getJob("service").record().getBlockedReason()).isNotEmpty();
     assertThat(new ProgressChecker(cluster).findProblem(job -> job.name().equals("service")))
         .contains("taskId=%d, which is outdated".formatted(outdated.launch.getTaskId()));
     cluster.servers.forEach(Server::start);
@@ -164,7 +164,7 @@ class ProgressCheckerTest extends DirectedTest {
     cluster.runUntil(
         "the rollout has succeeded",
         10 * SECOND,
-        () -> getJob("service").job().getRollout().getStatus() == Rollout.Status.SUCCEEDED);
+        () -> getJob("service").record().getRollout().getStatus() == Rollout.Status.SUCCEEDED);
     execute(Jobs.scaleJob("service", 3));
     return outdated;
   }

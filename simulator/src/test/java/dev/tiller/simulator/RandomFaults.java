@@ -3,7 +3,7 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

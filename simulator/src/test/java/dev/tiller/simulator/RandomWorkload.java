@@ -91,7 +91,7 @@ final class RandomWorkload {
 
   private Command.Builder drawCommand(String name) {
     JobState job = cluster.getState().findVisibleJob(name);
-    long version = job == null ? 0 : job.job().getVersion();
+    long version = job == null ? 0 : job.record().getVersion();
     String workerName = events.drawElement(cluster.machines).info.getName();
     return switch (random.nextInt(20)) {
       case 0, 1 -> Jobs.putJob(drawSpec(name));

@@ -72,6 +72,6 @@ class ReconciliationTest extends DirectedTest {
     execute(Jobs.stopJob("template", false));
     cluster.runUntilSettled();
 
-    assertThat(getJob("dependent").job().getFailed()).isTrue();
+    assertThat(getJob("dependent").record().getFailed()).isTrue();
   }
 }

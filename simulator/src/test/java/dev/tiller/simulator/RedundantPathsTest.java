@@ -9,7 +9,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.ArrayList;
 import java.util.Collections;

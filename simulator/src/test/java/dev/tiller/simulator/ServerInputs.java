@@ -5,7 +5,7 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.server.inputs.InputConnection;
 import dev.tiller.server.inputs.InputService;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKey;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;

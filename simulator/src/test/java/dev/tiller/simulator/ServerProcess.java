@@ -2,17 +2,17 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
-import dev.tiller.core.decision.StepKind;
+import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.model.Peer;
-import dev.tiller.server.consensus.LogEnvironment;
-import dev.tiller.server.consensus.RaftLogOptions;
-import dev.tiller.server.consensus.model.PeerFrame;
-import dev.tiller.server.consensus.storage.IncompatibleDataException;
+import dev.tiller.server.context.ServerEnvironment;
+import dev.tiller.server.log.driver.LogEnvironment;
+import dev.tiller.server.log.driver.RaftLogOptions;
+import dev.tiller.server.log.model.PeerFrame;
+import dev.tiller.server.log.storage.IncompatibleDataException;
 import dev.tiller.server.network.WorkerConnectionLimit;
-import dev.tiller.server.replica.ServerEnvironment;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

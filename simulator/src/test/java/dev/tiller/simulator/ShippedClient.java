@@ -7,7 +7,7 @@ import dev.tiller.client.model.Problem;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
-import dev.tiller.server.http.routing.ProblemException;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.simulator.Clients.Write;
 import java.time.Duration;
 import java.util.ArrayList;

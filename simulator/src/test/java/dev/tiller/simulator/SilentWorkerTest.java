@@ -10,7 +10,7 @@ import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.wire.GatewayMessage;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
+import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.server.jvm.ThreadSlowdown;
 import dev.tiller.server.jvm.ThreadTimes;
-import dev.tiller.server.replica.ServerEnvironment.Component;
 
 /** Pauses a server in proportion to the work of its replica thread, as a garbage collector does. */
 final class SimulatedCollector {

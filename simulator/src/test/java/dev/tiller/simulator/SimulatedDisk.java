@@ -1,6 +1,6 @@
 package dev.tiller.simulator;
 
-import dev.tiller.server.consensus.storage.Disk;
+import dev.tiller.server.log.storage.Disk;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.consensus.LogEnvironment.LogThread;
-import dev.tiller.server.replica.NodeCounters;
+import dev.tiller.server.context.NodeCounters;
+import dev.tiller.server.log.driver.LogEnvironment.LogThread;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;

@@ -44,14 +44,14 @@ class StarvationTest extends DirectedTest {
 
     assertThat(haveEarlyJobsFinished()).isTrue();
     assertThat(cluster.getState().getJobs())
-        .filteredOn(job -> !job.job().getBlockedReason().isEmpty())
+        .filteredOn(job -> !job.record().getBlockedReason().isEmpty())
         .as("the queue behind them")
         .isNotEmpty();
     assertThat(cluster.logChecker.fairness.getWakeUpCount()).isPositive();
     // The queue may hold more than 120 s of work. A worker that fits no further job is 70% full.
     long workMillis =
         Streams.stream(cluster.getState().getJobs())
-                .filter(job -> job.job().getFinishedAtMs() == 0)
+                .filter(job -> job.record().getFinishedAtMs() == 0)
                 .mapToLong(job ->
                     runMillisByJob.get(job.name())
                         * job.getSpec().getTask().getResources().getCpuMillis())
@@ -69,14 +69,14 @@ class StarvationTest extends DirectedTest {
 
   private long countUnfinishedJobs() {
     return Streams.stream(cluster.getState().getJobs())
-        .filter(job -> job.job().getFinishedAtMs() == 0)
+        .filter(job -> job.record().getFinishedAtMs() == 0)
         .count();
   }
 
   private boolean haveEarlyJobsFinished() {
     for (int index = 0; index < EARLY_JOB_COUNT; index++) {
       var job = cluster.getState().findJob("job-" + index);
-      if (job == null || job.job().getFinishedAtMs() == 0) {
+      if (job == null || job.record().getFinishedAtMs() == 0) {
         return false;
       }
     }

@@ -39,7 +39,7 @@ class UnscrubbedDamageTest extends DirectedTest {
           return state.withJob(
               new JobState(
                   job.name(),
-                  job.job(),
+                  job.record(),
                   List.of(change.apply(job.getCurrentVersion())),
                   job.slots(),
                   job.storedSummary(),

@@ -2,10 +2,10 @@ package dev.tiller.worker;
 
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.worker.exec.ExecDriver;
-import dev.tiller.worker.supervisor.MappedPortAddress;
-import dev.tiller.worker.supervisor.Programs;
-import dev.tiller.worker.supervisor.TaskNetwork;
-import dev.tiller.worker.supervisor.UserIds;
+import dev.tiller.worker.supervisor.process.Programs;
+import dev.tiller.worker.supervisor.sandbox.MappedPortAddress;
+import dev.tiller.worker.supervisor.sandbox.TaskNetwork;
+import dev.tiller.worker.supervisor.sandbox.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;

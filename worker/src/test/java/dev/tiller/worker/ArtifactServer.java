@@ -3,7 +3,7 @@ package dev.tiller.worker;
 import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpServer;
 import dev.tiller.core.model.Artifact;
-import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

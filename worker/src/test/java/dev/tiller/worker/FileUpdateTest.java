@@ -9,7 +9,7 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
-import dev.tiller.worker.supervisor.Linux;
+import dev.tiller.worker.supervisor.process.Linux;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -22,7 +22,7 @@ import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
-import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.protocol.transport.FreePorts;
-import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

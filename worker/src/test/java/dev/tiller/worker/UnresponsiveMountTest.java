@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
-import dev.tiller.worker.supervisor.Linux;
+import dev.tiller.worker.supervisor.process.Linux;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

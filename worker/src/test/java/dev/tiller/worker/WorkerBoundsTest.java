@@ -13,7 +13,7 @@ import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
-import dev.tiller.worker.supervisor.Linux;
+import dev.tiller.worker.supervisor.process.Linux;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;

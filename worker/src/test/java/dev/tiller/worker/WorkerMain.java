@@ -3,7 +3,7 @@ package dev.tiller.worker;
 import dev.tiller.worker.WorkerConfig.HostPath;
 import dev.tiller.worker.WorkerConfig.HostVolume;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
-import dev.tiller.worker.supervisor.Linux;
+import dev.tiller.worker.supervisor.process.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

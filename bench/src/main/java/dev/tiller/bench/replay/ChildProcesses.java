@@ -3,7 +3,7 @@ package dev.tiller.bench.replay;
 import com.google.common.net.HostAndPort;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.ProcessGroup;
-import dev.tiller.server.consensus.storage.LocalDisk;
+import dev.tiller.server.log.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

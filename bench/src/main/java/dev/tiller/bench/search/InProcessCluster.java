@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.tiller.core.commands.Commands;
 import dev.tiller.core.controller.Controller;
+import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -20,12 +20,12 @@ import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.placement.PlannerPool;
+import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.planner.Effort;
 import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.apply.EntryApplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,10 +83,10 @@ final class InProcessCluster implements PlannerPool {
   private final ArrayDeque<Evaluation> evaluations = new ArrayDeque<>();
   private final NavigableMap<Long, Long> sequencesByTime = new TreeMap<>();
   private final ArrayDeque<Runnable> localTasks = new ArrayDeque<>();
-  private Tip tip;
+  private ProposedState proposed;
   private Controller controller;
 
-  // The leader's applied state shares its structure with the tip; a follower's does not.
+  // The leader's applied state shares its structure with the proposed state; a follower's does not.
   private ClusterState applied;
   private ClusterState followerState;
 
@@ -136,18 +136,18 @@ final class InProcessCluster implements PlannerPool {
   void changeLeader() {
     evaluations.clear();
     localTasks.clear();
-    tip =
-        new Tip(
+    proposed =
+        new ProposedState(
             applied,
             LEADER_ID,
-            Math.max(applied.getHead().getTerm(), tip == null ? 0 : tip.getTerm()) + 1);
+            Math.max(applied.getHead().getTerm(), proposed == null ? 0 : proposed.getTerm()) + 1);
     setTime();
     controller =
         recorder.measureLeaderCall(
             "new_leader",
             () ->
                 new Controller(
-                    tip, this, random.split(), new ControllerCounters(_ -> {}), recorder));
+                    proposed, this, random.split(), new ControllerCounters(_ -> {}), recorder));
     recordHistory();
   }
 
@@ -215,17 +215,18 @@ final class InProcessCluster implements PlannerPool {
     decideCommands(workers::pollBatch, MAX_BATCHES_PER_ROUND, decided);
     decideCommands(commands::poll, MAX_COMMANDS_PER_ROUND, decided);
     boolean moreWork =
-        recorder.measureLeaderCall("schedule_call", controller::scheduleJobs) || tip.isEntryFull();
+        recorder.measureLeaderCall("schedule_call", controller::scheduleJobs)
+            || proposed.isEntryFull();
     List<Plan> plans = new ArrayList<>();
     for (long endUs = remainingEffortUs - PLANNING_US_PER_ROUND;
         remainingEffortUs > endUs && !evaluations.isEmpty(); ) {
       plans.add(createPlan(evaluations.remove()));
     }
-    Entry entry = tip.sealEntry();
+    Entry entry = proposed.sealEntry();
     remainingEffortUs -= ROUND_US + entry.getSerializedSize() / ENTRY_BYTES_PER_US;
     if (droppedEntryCount > 0) {
       droppedEntryCount--;
-      tip.restartAt(applied);
+      proposed.restartAt(applied);
       recorder.measureLeaderAction("retry_entry", () -> controller.retryEntry(entry));
       recordHistory();
       decided.reversed().forEach(commands::addFirst);
@@ -249,7 +250,7 @@ final class InProcessCluster implements PlannerPool {
 
   private void decideCommands(
       Supplier<@Nullable Command> source, int maxCount, List<Command> decided) {
-    for (int count = 0; count < maxCount && !tip.isEntryFull(); count++) {
+    for (int count = 0; count < maxCount && !proposed.isEntryFull(); count++) {
       Command command = source.get();
       if (command == null) {
         return;
@@ -293,7 +294,7 @@ final class InProcessCluster implements PlannerPool {
             () -> EntryApplier.applyEntry(followerState, bytes));
     checkState(outcome instanceof EntryApplier.Applied, "an entry did not apply: %s", outcome);
     followerState = outcome.state();
-    applied = tip.getState();
+    applied = proposed.getState();
     for (Incident incident : applied.getIncidents()) {
       checkState(
           incident.getKind() == Incident.Kind.DUPLICATE_WORKER,
@@ -329,6 +330,6 @@ final class InProcessCluster implements PlannerPool {
   }
 
   private void setTime() {
-    tip.setTime(nowMs * 1_000_000, nowMs);
+    proposed.setTime(nowMs * 1_000_000, nowMs);
   }
 }

@@ -1,8 +1,8 @@
 package dev.tiller.bench.search;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.tiller.core.decision.StepKind;
-import dev.tiller.core.decision.StepListener;
+import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.controller.queue.StepListener;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;

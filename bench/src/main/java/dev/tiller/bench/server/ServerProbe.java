@@ -8,7 +8,7 @@ import dev.tiller.bench.control.wire.ProbeStatus;
 import dev.tiller.bench.control.wire.SetFault;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.server.TillerServer;
-import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;

@@ -12,11 +12,11 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
-import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
-import dev.tiller.server.consensus.ReplicatedLog;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.core.state.apply.TransactionApplier;
+import dev.tiller.server.log.driver.ReplicatedLog;
+import dev.tiller.server.node.ServerNode;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
@@ -76,13 +76,13 @@ final class StateDamage {
         job ->
             new JobState(
                 job.name(),
-                job.job().toBuilder().setStableVersion(WRONG_STABLE_VERSION).build(),
+                job.record().toBuilder().setStableVersion(WRONG_STABLE_VERSION).build(),
                 job.versions(),
                 job.slots(),
                 job.storedSummary(),
                 job.volumes(),
                 job.checksum()));
-    return createJobCheck(jobName, job -> job.job().getStableVersion() != WRONG_STABLE_VERSION);
+    return createJobCheck(jobName, job -> job.record().getStableVersion() != WRONG_STABLE_VERSION);
   }
 
   /**
@@ -95,11 +95,11 @@ final class StateDamage {
       return () -> true;
     }
     long rejectedBefore = node.getCounters().rejectedEntries.sum();
-    node.commitTransaction(tip -> {
-      JobState job = tip.findJob(jobName);
+    node.commitTransaction(proposed -> {
+      JobState job = proposed.findJob(jobName);
       if (job != null && job.slots().toList().stream().anyMatch(slot -> slot.hasTask())) {
         var delete = JobWrite.newBuilder().setName(jobName).setDeleteJob(true);
-        proposeUnchecked(tip, Transaction.newBuilder().addJobWrites(delete).build());
+        proposeUnchecked(proposed, Transaction.newBuilder().addJobWrites(delete).build());
       }
       log.proposeEntry(term, "not an entry".getBytes(StandardCharsets.UTF_8));
       log.proposeEntry(term, hooks.getLastEntry());
@@ -119,13 +119,14 @@ final class StateDamage {
               .setIncarnation(worker.worker().getIncarnation()));
     }
     var _ = node.submitCommand(Command.newBuilder().setWorkerBatch(batch).build());
-    node.commitTransaction(tip -> {
+    node.commitTransaction(proposed -> {
       var eviction =
-          Transaction.newBuilder().addAttestations(hooks.attestExpiry(tip.getSequence()));
-      tip.getWorkers()
+          Transaction.newBuilder().addAttestations(hooks.attestExpiry(proposed.getSequence()));
+      proposed
+          .getWorkers()
           .forEach(worker ->
               eviction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DOWN)));
-      proposeUnchecked(tip, eviction.build());
+      proposeUnchecked(proposed, eviction.build());
       return Transaction.getDefaultInstance();
     });
   }
@@ -133,20 +134,20 @@ final class StateDamage {
   /**
    * Proposes an entry with a valid predecessor and digest, so that only an invariant rejects it.
    */
-  private void proposeUnchecked(ClusterState tip, Transaction transaction) {
+  private void proposeUnchecked(ClusterState proposed, Transaction transaction) {
     long term = hooks.getLeaderTerm();
     if (term == 0) {
       // The leadership ended after the fault was requested.
       return;
     }
-    long sequence = tip.getSequence() + 1;
+    long sequence = proposed.getSequence() + 1;
     ClusterState result =
         TransactionApplier.applyTransaction(
-            tip, transaction.toBuilder().setRepair(true).build(), sequence);
+            proposed, transaction.toBuilder().setRepair(true).build(), sequence);
     Entry entry =
         Entry.newBuilder()
             .setFeatureLevel(FeatureLevels.SUPPORTED)
-            .setPredecessor(tip.getHead())
+            .setPredecessor(proposed.getHead())
             .setTerm(term)
             .setSequence(sequence)
             .addTransactions(transaction)

@@ -2,7 +2,7 @@ package dev.tiller.bench.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.decision.StepKind;
+import dev.tiller.core.controller.queue.StepKind;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;

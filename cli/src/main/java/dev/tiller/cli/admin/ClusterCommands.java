@@ -20,14 +20,14 @@ import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerRole;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
-import dev.tiller.core.state.SnapshotVerifier;
+import dev.tiller.core.state.snapshot.SnapshotVerifier;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerConfigFile;
-import dev.tiller.server.consensus.storage.LocalDisk;
+import dev.tiller.server.log.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -356,7 +356,7 @@ public final class ClusterCommands {
   @Command(
       name = "release-hold",
       description = {
-        "Let a restored or recovered cluster place tasks before max_lease has passed.",
+        "Let a restored or recovered cluster place tasks before its time has passed.",
         "Run it only once every worker of the old cluster has reconnected or is off. Otherwise a"
             + " slot can have two copies."
       })

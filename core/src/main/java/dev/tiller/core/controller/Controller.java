@@ -1,29 +1,30 @@
 package dev.tiller.core.controller;
 
 import com.google.common.primitives.Ints;
-import dev.tiller.core.commands.Admission;
-import dev.tiller.core.commands.AuditPolicy;
-import dev.tiller.core.commands.CommandConditions;
-import dev.tiller.core.commands.Commands;
-import dev.tiller.core.commands.JobCommands;
-import dev.tiller.core.commands.KeyRetention;
-import dev.tiller.core.commands.MembershipRequests;
-import dev.tiller.core.commands.NamespaceCommands;
-import dev.tiller.core.commands.SecretCommands;
-import dev.tiller.core.commands.TaskReports;
-import dev.tiller.core.commands.TokenCommands;
-import dev.tiller.core.commands.TokenSweep;
-import dev.tiller.core.commands.VolumeCommands;
-import dev.tiller.core.commands.VolumeReports;
-import dev.tiller.core.commands.WorkerCommands;
+import dev.tiller.core.controller.commands.Admission;
+import dev.tiller.core.controller.commands.AuditPolicy;
+import dev.tiller.core.controller.commands.CommandConditions;
+import dev.tiller.core.controller.commands.Commands;
+import dev.tiller.core.controller.commands.JobCommands;
+import dev.tiller.core.controller.commands.KeyRetention;
+import dev.tiller.core.controller.commands.MembershipRequests;
+import dev.tiller.core.controller.commands.NamespaceCommands;
+import dev.tiller.core.controller.commands.SecretCommands;
+import dev.tiller.core.controller.commands.TaskReports;
+import dev.tiller.core.controller.commands.TokenCommands;
+import dev.tiller.core.controller.commands.TokenSweep;
+import dev.tiller.core.controller.commands.VolumeCommands;
+import dev.tiller.core.controller.commands.VolumeReports;
+import dev.tiller.core.controller.commands.WorkerCommands;
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.controller.queue.StepListener;
+import dev.tiller.core.controller.queue.Steps;
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
-import dev.tiller.core.decision.StepKind;
-import dev.tiller.core.decision.StepListener;
-import dev.tiller.core.decision.Steps;
-import dev.tiller.core.decision.Tip;
-import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.jobs.repair.JobRepair;
 import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.leases.LeaseMonitor;
 import dev.tiller.core.leases.UnknownWorkers;
@@ -43,8 +44,7 @@ import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.placement.PlacementQueue;
-import dev.tiller.core.placement.PlannerPool;
-import dev.tiller.core.reconcile.JobRepair;
+import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
@@ -54,11 +54,12 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The leader's policy for one term. Every method reads and writes the {@link Tip}; the caller
- * proposes its entries. All memory here can be recovered from the state. Confined to one thread.
+ * The leader's policy for one term. Every method reads and writes the {@link ProposedState}; the
+ * caller proposes its entries. All memory here can be recovered from the state. Confined to one
+ * thread.
  */
 public final class Controller {
-  private final Tip tip;
+  private final ProposedState proposed;
   private final WorkQueue work;
   private final JobQueue queue;
   private final Steps steps;
@@ -73,38 +74,41 @@ public final class Controller {
   private final TokenSweep tokenSweep;
 
   public Controller(
-      Tip tip, PlannerPool pool, RandomGenerator random, ControllerCounters counters) {
-    this(tip, pool, random, counters, StepListener.NONE);
+      ProposedState proposed,
+      PlannerPool pool,
+      RandomGenerator random,
+      ControllerCounters counters) {
+    this(proposed, pool, random, counters, StepListener.NONE);
   }
 
   public Controller(
-      Tip tip,
+      ProposedState proposed,
       PlannerPool pool,
       RandomGenerator random,
       ControllerCounters counters,
       StepListener listener) {
-    this.tip = tip;
-    this.steps = new Steps(tip, listener);
-    this.work = new WorkQueue(tip, counters.shares);
-    this.queue = new JobQueue(tip, work);
-    this.scheduler = new WorkRounds(tip, queue, work, steps, pool, counters);
+    this.proposed = proposed;
+    this.steps = new Steps(proposed, listener);
+    this.work = new WorkQueue(proposed, counters.shares);
+    this.queue = new JobQueue(proposed, work);
+    this.scheduler = new WorkRounds(proposed, queue, work, steps, pool, counters);
     this.placements = scheduler.getPlacements();
-    this.jobCommands = new JobCommands(tip, queue);
-    this.volumeCommands = new VolumeCommands(tip, queue);
+    this.jobCommands = new JobCommands(proposed, queue);
+    this.volumeCommands = new VolumeCommands(proposed, queue);
     this.workerCommands =
         new WorkerCommands(
-            tip,
+            proposed,
             new TaskReports(
-                tip,
+                proposed,
                 queue,
                 work,
                 scheduler.getTrackedJobs(),
                 placements.getFaultyWorkers(),
                 counters));
-    this.leaseMonitor = new LeaseMonitor(tip, queue, counters);
+    this.leaseMonitor = new LeaseMonitor(proposed, queue, counters);
     this.termMarkId = random.nextLong() | 1;
-    this.keyRetention = new KeyRetention(tip);
-    this.tokenSweep = new TokenSweep(tip);
+    this.keyRetention = new KeyRetention(proposed);
+    this.tokenSweep = new TokenSweep(proposed);
     scheduler.recoverQueue();
   }
 
@@ -153,13 +157,14 @@ public final class Controller {
     }
     long commandHash =
         command.hasRequestHash() ? command.getRequestHash() : Digests.hashRecord(0, command);
-    IdempotencyRecord earlier = tip.getState().findIdempotencyRecord(command.getIdempotencyKey());
+    IdempotencyRecord earlier =
+        proposed.getState().findIdempotencyRecord(command.getIdempotencyKey());
     if (earlier != null) {
       return earlier.getCommandHash() == commandHash
           ? earlier.getResult()
           : Results.createError(Code.INVALID, "Idempotency-Key was used for another request");
     }
-    if (isLate || acceptedSequence < tip.getState().getPreviousGeneration().firstSequence()) {
+    if (isLate || acceptedSequence < proposed.getState().getPreviousGeneration().firstSequence()) {
       return Results.LATE;
     }
     CommandResult result = decideGuarded(command);
@@ -168,33 +173,33 @@ public final class Controller {
         Transaction.newBuilder()
             .addIdempotencyRecords(
                 keyRetention.protectRecord(
-                    Commands.getFlow(tip.getState(), command).namespace(),
+                    Commands.getFlow(proposed.getState(), command).namespace(),
                     IdempotencyRecord.newBuilder()
                         .setKey(command.getIdempotencyKey())
                         .setCommandHash(commandHash)
                         .setResult(result)));
     if (command.hasAudit() && result.getCode() == Code.APPLIED) {
-      transaction.setAudit(AuditPolicy.createWrite(tip, command.getAudit(), result));
+      transaction.setAudit(AuditPolicy.createWrite(proposed, command.getAudit(), result));
     }
-    tip.commitTransaction(transaction.build());
+    proposed.commitTransaction(transaction.build());
     return result;
   }
 
   private CommandResult decideGuarded(Command command) {
-    tip.setTokenName(command.getAudit().getTokenName());
+    proposed.setTokenName(command.getAudit().getTokenName());
     CommandResult result =
         runGuarded(
             "command:" + command.getKindCase(),
-            () -> Admission.decideWithinBudget(tip, command, this::decideIfPermitted));
-    tip.setTokenName("");
+            () -> Admission.decideWithinBudget(proposed, command, this::decideIfPermitted));
+    proposed.setTokenName("");
     return result;
   }
 
   private CommandResult decideIfPermitted(Command command) {
-    CommandResult refusal = CommandConditions.findRefusal(tip.getState(), command);
+    CommandResult refusal = CommandConditions.findRefusal(proposed.getState(), command);
     return refusal != null
         ? refusal
-        : NamespaceCommands.decideWithinLimits(tip, command, this::dispatchCommand);
+        : NamespaceCommands.decideWithinLimits(proposed, command, this::dispatchCommand);
   }
 
   private CommandResult dispatchCommand(Command command) {
@@ -212,28 +217,28 @@ public final class Controller {
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());
-      case PUT_SECRET -> SecretCommands.putSecret(tip, command.getPutSecret());
-      case DELETE_SECRET -> SecretCommands.deleteSecret(tip, command.getDeleteSecret());
-      case RELEASE_HOLD -> Epochs.confirmRelease(tip);
+      case PUT_SECRET -> SecretCommands.putSecret(proposed, command.getPutSecret());
+      case DELETE_SECRET -> SecretCommands.deleteSecret(proposed, command.getDeleteSecret());
+      case RELEASE_HOLD -> Epochs.confirmRelease(proposed);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
       case WORKER_BATCH -> recordBatchOrItsParts(command.getWorkerBatch());
       case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());
-      case PUT_TOKEN -> TokenCommands.putToken(tip, command.getPutToken());
-      case REVOKE_TOKEN -> TokenCommands.revokeToken(tip, command.getRevokeToken());
+      case PUT_TOKEN -> TokenCommands.putToken(proposed, command.getPutToken());
+      case REVOKE_TOKEN -> TokenCommands.revokeToken(proposed, command.getRevokeToken());
       case RECORD_INCIDENT -> {
-        tip.recordIncident(command.getRecordIncident());
+        proposed.recordIncident(command.getRecordIncident());
         yield Results.APPLIED;
       }
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
       case BEGIN_BATCH -> CommandResult.newBuilder().setCode(Code.BATCH_BEGUN).build();
       case READ_BARRIER -> Results.UNCHANGED;
-      case RECORD_AUDIT -> MembershipRequests.createAuditResult(tip, command.getRecordAudit());
+      case RECORD_AUDIT -> MembershipRequests.createAuditResult(proposed, command.getRecordAudit());
       case PUT_NAMESPACE ->
           NamespaceCommands.putNamespace(
-              tip, volumeCommands, command.getPutNamespace(), command.getRetainedLimits());
+              proposed, volumeCommands, command.getPutNamespace(), command.getRetainedLimits());
       case DELETE_NAMESPACE ->
           NamespaceCommands.deleteNamespace(
-              tip, volumeCommands, command.getDeleteNamespace().getName());
+              proposed, volumeCommands, command.getDeleteNamespace().getName());
       case ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
           Results.createError(
               Code.INVALID, "the leader does not know command=%s", command.getKindCase());
@@ -242,9 +247,9 @@ public final class Controller {
 
   private CommandResult removeWorker(RemoveWorker command) {
     // One command declares one machine off: the member, if the name has one.
-    boolean isMember = tip.getState().findWorker(command.getName()) != null;
+    boolean isMember = proposed.getState().findWorker(command.getName()) != null;
     CommandResult result = leaseMonitor.removeWorker(command);
-    if (!isMember && command.getForce() && UnknownWorkers.declareOff(tip, command.getName())) {
+    if (!isMember && command.getForce() && UnknownWorkers.declareOff(proposed, command.getName())) {
       result = Results.APPLIED;
     }
     if (result.getCode() == Code.APPLIED) {
@@ -268,13 +273,15 @@ public final class Controller {
 
   private CommandResult recordBatch(WorkerBatch batch) {
     CommandResult result = workerCommands.recordBatch(batch);
-    batch.getVolumeReportsList().forEach(report -> VolumeReports.recordReport(tip, queue, report));
+    batch
+        .getVolumeReportsList()
+        .forEach(report -> VolumeReports.recordReport(proposed, queue, report));
     return result;
   }
 
   private CommandResult repairJob(String name) {
-    JobState job = tip.getState().findJob(name);
-    if (job == null || !JobRepair.repairJob(tip, job)) {
+    JobState job = proposed.getState().findJob(name);
+    if (job == null || !JobRepair.repairJob(proposed, job)) {
       return Results.UNCHANGED;
     }
     placements.retryJob(name);
@@ -288,12 +295,12 @@ public final class Controller {
     if (failure == null) {
       return result[0];
     }
-    tip.recordIncident(Incident.Kind.TRANSACTION_REJECTED, subject, failure);
+    proposed.recordIncident(Incident.Kind.TRANSACTION_REJECTED, subject, failure);
     return Results.createError(Code.INTERNAL_ERROR, "%s", failure);
   }
 
   public void recordStateBudget(long budgetBytes) {
-    Admission.recordBudget(tip, budgetBytes);
+    Admission.recordBudget(proposed, budgetBytes);
   }
 
   /**
@@ -350,35 +357,35 @@ public final class Controller {
   }
 
   /**
-   * Records this term and the log's {@code epoch}, unless the tip has them. Call it before any
-   * other decision on a new or restarted tip.
+   * Records this term and the log's {@code epoch}, unless the proposed state has them. Call it
+   * before any other decision on a new or restarted proposed state.
    */
   public void recordHistory(long epoch, int maxLeaseMillis) {
-    Epochs.recordHistory(tip, epoch, termMarkId, maxLeaseMillis);
-    recordClusterInfo(tip.getState().getClusterInfo().getMembersList(), 0);
+    Epochs.recordHistory(proposed, epoch, termMarkId, maxLeaseMillis);
+    recordClusterInfo(proposed.getState().getClusterInfo().getMembersList(), 0);
   }
 
   /** Records the log's membership, and raises the feature level to one that all servers know. */
   public void recordClusterInfo(List<Member> members, int commonFeatureLevel) {
-    ClusterInfo info = tip.getState().getClusterInfo();
+    ClusterInfo info = proposed.getState().getClusterInfo();
     int featureLevel =
         Ints.max(FeatureLevels.MIN_WRITTEN, info.getFeatureLevel(), commonFeatureLevel);
     boolean sameMembers = info.getMembersList().equals(members);
     if (featureLevel >= 3 && info.getClusterId() == 0) {
-      info = ForgottenVolumes.assignClusterId(tip.getState(), termMarkId);
+      info = ForgottenVolumes.assignClusterId(proposed.getState(), termMarkId);
     } else if (sameMembers && info.getFeatureLevel() == featureLevel) {
       return;
     }
-    if (KeyRetention.hasLevel1Records(tip.getState())) {
-      info = info.toBuilder().setLegacyKeysSequence(tip.getSequence()).build();
+    if (KeyRetention.hasLevel1Records(proposed.getState())) {
+      info = info.toBuilder().setLegacyKeysSequence(proposed.getSequence()).build();
     }
-    tip.commitTransaction(
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .setClusterInfo(
                 info.toBuilder()
                     .clearMembers()
                     .addAllMembers(members)
-                    .setGeneration(sameMembers ? info.getGeneration() : tip.getSequence())
+                    .setGeneration(sameMembers ? info.getGeneration() : proposed.getSequence())
                     .setFeatureLevel(featureLevel))
             .build());
   }

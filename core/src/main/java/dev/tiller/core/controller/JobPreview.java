@@ -1,15 +1,16 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.commands.JobCommands;
-import dev.tiller.core.commands.NamespaceCommands;
+import dev.tiller.core.controller.commands.JobCommands;
+import dev.tiller.core.controller.commands.NamespaceCommands;
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.StepListener;
+import dev.tiller.core.controller.queue.Steps;
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.JobQueue;
-import dev.tiller.core.decision.StepListener;
-import dev.tiller.core.decision.Steps;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.TaskEnds;
-import dev.tiller.core.decision.Tip;
-import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.jobs.JobStrategy;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EndedTask;
@@ -24,9 +25,8 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
-import dev.tiller.core.placement.InlinePlanners;
+import dev.tiller.core.placement.search.InlinePlanners;
 import dev.tiller.core.planner.HoldQueues;
-import dev.tiller.core.reconcile.JobStrategy;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -97,13 +97,13 @@ public record JobPreview(
       int maxParallel,
       long wallMillis,
       Runnable checkCancellation) {
-    Tip tip = new Tip(state, 0, 0);
-    tip.setTime(0, wallMillis);
+    ProposedState proposed = new ProposedState(state, 0, 0);
+    proposed.setTime(0, wallMillis);
     var counters = new ControllerCounters(_ -> {});
-    var work = new WorkQueue(tip, counters.shares);
-    JobQueue queue = new JobQueue(tip, work);
+    var work = new WorkQueue(proposed, counters.shares);
+    JobQueue queue = new JobQueue(proposed, work);
     InlinePlanners planners =
-        new InlinePlanners(tip, new Random(0)) {
+        new InlinePlanners(proposed, new Random(0)) {
           // Victims and other waiting jobs get no plan, or it would schedule the whole queue.
           @Override
           public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
@@ -121,32 +121,34 @@ public record JobPreview(
           }
         };
     WorkRounds scheduler =
-        new WorkRounds(tip, queue, work, new Steps(tip, StepListener.NONE), planners, counters);
+        new WorkRounds(
+            proposed, queue, work, new Steps(proposed, StepListener.NONE), planners, counters);
     planners.setPlanReceiver(scheduler.getPlacements()::addPlan);
     PutJob.Builder command = PutJob.newBuilder().setSpec(spec);
     CommandResult result =
         NamespaceCommands.decideWithinLimits(
-            tip,
+            proposed,
             Command.newBuilder().setPutJob(command).build(),
-            put -> new JobCommands(tip, queue).putJob(put.getPutJob()));
+            put -> new JobCommands(proposed, queue).putJob(put.getPutJob()));
     int preemptedCount = 0;
     if (result.getCode() == CommandResult.Code.APPLIED) {
       JobSpec.Builder simulatedSpec = command.getSpecBuilder();
       simulatedSpec.getUpdateBuilder().setMaxParallel(maxParallel).setCanary(0);
-      tip.restartAt(state);
-      new JobCommands(tip, queue).putJob(command.build());
-      preemptedCount = runScheduler(state, tip, scheduler, spec.getName(), checkCancellation);
-      int extraCount = reportExtraTasksHealthy(tip, spec.getName());
+      proposed.restartAt(state);
+      new JobCommands(proposed, queue).putJob(command.build());
+      preemptedCount = runScheduler(state, proposed, scheduler, spec.getName(), checkCancellation);
+      int extraCount = reportExtraTasksHealthy(proposed, spec.getName());
       if (extraCount > 0) {
         // With fewer extra slots than max_surge, the rollout would take many rounds to the same
         // end.
         simulatedSpec.getUpdateBuilder().setMaxSurge(extraCount);
-        new JobCommands(tip, queue).putJob(command.build());
+        new JobCommands(proposed, queue).putJob(command.build());
         queue.markDirty(spec.getName());
-        preemptedCount += runScheduler(state, tip, scheduler, spec.getName(), checkCancellation);
+        preemptedCount +=
+            runScheduler(state, proposed, scheduler, spec.getName(), checkCancellation);
       }
     }
-    return compareStates(state, tip.getState(), spec.getName(), result, preemptedCount);
+    return compareStates(state, proposed.getState(), spec.getName(), result, preemptedCount);
   }
 
   /** Another job must be planned for its holds to end, but it must preempt nothing further. */
@@ -159,8 +161,8 @@ public record JobPreview(
   }
 
   /** Returns how many of the extra slots for the job's rollout have a task. */
-  private static int reportExtraTasksHealthy(Tip tip, String jobName) {
-    JobState job = Objects.requireNonNull(tip.getState().findJob(jobName));
+  private static int reportExtraTasksHealthy(ProposedState proposed, String jobName) {
+    JobState job = Objects.requireNonNull(proposed.getState().findJob(jobName));
     JobWrite.Builder write = JobWrite.newBuilder().setName(jobName);
     int count = job.getSpec().getCount();
     for (int index = count + countRolloutExtraSlots(job) - 1; index >= count; index--) {
@@ -170,8 +172,8 @@ public record JobPreview(
       }
     }
     if (write.getPutSlotsCount() > 0) {
-      tip.commitTransaction(write);
-      tip.sealEntry();
+      proposed.commitTransaction(write);
+      proposed.sealEntry();
     }
     return write.getPutSlotsCount();
   }
@@ -195,7 +197,7 @@ public record JobPreview(
   /** Returns the number of preempted tasks, without those that stop in {@code initialState}. */
   private static int runScheduler(
       ClusterState initialState,
-      Tip tip,
+      ProposedState proposed,
       WorkRounds scheduler,
       String jobName,
       Runnable checkCancellation) {
@@ -206,15 +208,16 @@ public record JobPreview(
       boolean moreWork = true;
       while (moreWork) {
         checkCancellation.run();
-        moreWork = scheduler.scheduleJobs() || tip.hasTransactions();
-        tip.sealEntry()
+        moreWork = scheduler.scheduleJobs() || proposed.hasTransactions();
+        proposed
+            .sealEntry()
             .getTransactionsList()
             .forEach(transaction ->
                 transaction.getJobWritesList().forEach(write -> changedNames.add(write.getName())));
       }
       if (scheduler.getPlacements().isAwaitingVictims(jobName)) {
         // The job may also wait for tasks that were stopping before the preview.
-        for (WorkerState worker : tip.getState().getWorkers().toList()) {
+        for (WorkerState worker : proposed.getState().getWorkers().toList()) {
           if (HoldQueues.findPreemptionHold(worker, jobName) != null) {
             worker.slots().forEach(assigned -> changedNames.add(assigned.jobName()));
           }
@@ -222,8 +225,8 @@ public record JobPreview(
       }
       int endedCount = 0;
       for (String name : changedNames) {
-        JobState job = tip.getState().findJob(name);
-        List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(tip, job);
+        JobState job = proposed.getState().findJob(name);
+        List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(proposed, job);
         endedCount += ends.size();
         for (TaskEnd end : ends) {
           preemptedCount +=
@@ -245,16 +248,16 @@ public record JobPreview(
     return task != null && Slots.isStopping(task);
   }
 
-  private static List<TaskEnd> endStoppingTasks(Tip tip, JobState job) {
+  private static List<TaskEnd> endStoppingTasks(ProposedState proposed, JobState job) {
     // The write would hold every slot of the job, and applying it would copy them all.
     if (job.slots().toList().stream()
         .allMatch(slot -> slot.getPredecessorsCount() == 0 && !Slots.isStopping(slot.getTask()))) {
       return List.of();
     }
     JobWrite.Builder write =
-        TaskEnds.endTasks(job, Slots::isStopping, Task::getStopReason, tip.getWallMillis());
-    tip.commitTransaction(write);
-    tip.sealEntry();
+        TaskEnds.endTasks(job, Slots::isStopping, Task::getStopReason, proposed.getWallMillis());
+    proposed.commitTransaction(write);
+    proposed.sealEntry();
     return write.getEndedTasksList().stream().map(EndedTask::getEnd).toList();
   }
 
@@ -292,7 +295,7 @@ public record JobPreview(
         unchangedCount,
         preempted,
         countBlockedSlots(after, newJob, createdCount + replacedCount + unchangedCount),
-        newJob.job().getBlockedReason(),
+        newJob.record().getBlockedReason(),
         taskCountsByWorker);
   }
 
@@ -305,7 +308,7 @@ public record JobPreview(
 
   private static int countBlockedSlots(ClusterState state, JobState job, int placedCount) {
     if (!job.isVisible()
-        || job.job().getBlockedReason().isEmpty()
+        || job.record().getBlockedReason().isEmpty()
         || JobSpecs.isTemplate(job.getSpec())) {
       return 0;
     }

@@ -1,7 +1,7 @@
 package dev.tiller.core.controller;
 
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.IdempotencyKey;
@@ -19,9 +19,9 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.placement.InlinePlanners;
+import dev.tiller.core.placement.search.InlinePlanners;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.apply.EntryApplier;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -30,7 +30,7 @@ import java.util.random.RandomGenerator;
  * before a failover or a deploy wave needs it. journal/cold-code.md has the figures.
  */
 public final class WarmUpRun {
-  private final Tip tip;
+  private final ProposedState proposed;
   private final Controller controller;
   private final RandomGenerator random;
   private ClusterState applied;
@@ -38,10 +38,10 @@ public final class WarmUpRun {
   private WarmUpRun(ClusterState state, RandomGenerator random, long wallMillis) {
     this.applied = state;
     this.random = random;
-    this.tip = new Tip(state, 0, state.getHead().getTerm());
-    tip.setTime(1, wallMillis);
-    InlinePlanners planners = new InlinePlanners(tip, random);
-    this.controller = new Controller(tip, planners, random, new ControllerCounters(_ -> {}));
+    this.proposed = new ProposedState(state, 0, state.getHead().getTerm());
+    proposed.setTime(1, wallMillis);
+    InlinePlanners planners = new InlinePlanners(proposed, random);
+    this.controller = new Controller(proposed, planners, random, new ControllerCounters(_ -> {}));
     planners.setPlanReceiver(controller::addPlan);
   }
 
@@ -71,7 +71,7 @@ public final class WarmUpRun {
     controller.decideCommand(command.build(), 1, applied.getSequence());
     controller.scheduleJobs();
     controller.scheduleJobs();
-    Entry entry = tip.sealEntry();
+    Entry entry = proposed.sealEntry();
     applied = EntryApplier.applyEntry(applied, entry.toByteArray()).state();
     WorkerBatch.Builder batch = WorkerBatch.newBuilder();
     for (Transaction transaction : entry.getTransactionsList()) {

@@ -1,28 +1,28 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.controller.queue.BulkWindow;
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.Lane;
+import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.controller.queue.Steps;
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.JobQueue;
-import dev.tiller.core.decision.Lane;
-import dev.tiller.core.decision.StepKind;
-import dev.tiller.core.decision.Steps;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
-import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.fairness.FairQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.core.jobs.FinishedJobs;
+import dev.tiller.core.jobs.GuardedReconciler;
+import dev.tiller.core.jobs.HeldJobs;
+import dev.tiller.core.jobs.Reconciler;
+import dev.tiller.core.jobs.TrackedJobs;
+import dev.tiller.core.jobs.WorkerWatcher;
+import dev.tiller.core.jobs.repair.RecoveryScan;
 import dev.tiller.core.placement.PlacementQueue;
-import dev.tiller.core.placement.PlacementStep;
 import dev.tiller.core.placement.Placer;
-import dev.tiller.core.placement.PlannerPool;
-import dev.tiller.core.reconcile.BulkWindow;
-import dev.tiller.core.reconcile.FinishedJobs;
-import dev.tiller.core.reconcile.GuardedReconciler;
-import dev.tiller.core.reconcile.HeldJobs;
-import dev.tiller.core.reconcile.Reconciler;
-import dev.tiller.core.reconcile.RecoveryScan;
-import dev.tiller.core.reconcile.TrackedJobs;
-import dev.tiller.core.reconcile.WorkerWatcher;
+import dev.tiller.core.placement.reservation.PlacementStep;
+import dev.tiller.core.placement.search.PlannerPool;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -104,7 +104,7 @@ final class WorkRounds {
     }
   }
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final JobQueue queue;
   private final WorkQueue work;
   private final Steps steps;
@@ -124,29 +124,29 @@ final class WorkRounds {
   private boolean startsHeld;
 
   WorkRounds(
-      Tip tip,
+      ProposedState proposed,
       JobQueue queue,
       WorkQueue work,
       Steps steps,
       PlannerPool pool,
       ControllerCounters counters) {
-    this.tip = tip;
+    this.proposed = proposed;
     this.queue = queue;
     this.work = work;
     this.steps = steps;
-    this.placements = new PlacementQueue(tip, queue, work, pool, counters);
-    this.bulkWindow = new BulkWindow(tip);
-    this.workerWatcher = new WorkerWatcher(tip, queue, trackedJobs, placements);
-    this.heldJobs = new HeldJobs(tip, queue, placements);
-    this.recoveryScan = new RecoveryScan(tip, queue, heldJobs);
-    var finishedJobs = new FinishedJobs(tip, queue);
+    this.placements = new PlacementQueue(proposed, queue, work, pool, counters);
+    this.bulkWindow = new BulkWindow(proposed);
+    this.workerWatcher = new WorkerWatcher(proposed, queue, trackedJobs, placements);
+    this.heldJobs = new HeldJobs(proposed, queue, placements);
+    this.recoveryScan = new RecoveryScan(proposed, queue, heldJobs);
+    var finishedJobs = new FinishedJobs(proposed, queue);
     this.reconciler =
         new GuardedReconciler(
-            tip,
+            proposed,
             queue,
             steps,
             new Reconciler(
-                tip,
+                proposed,
                 queue,
                 placements,
                 trackedJobs,
@@ -154,7 +154,7 @@ final class WorkRounds {
                 finishedJobs,
                 bulkWindow,
                 heldJobs));
-    this.placer = new Placer(tip, queue, placements, reconciler, counters);
+    this.placer = new Placer(proposed, queue, placements, reconciler, counters);
     this.bulkSources =
         List.of(
             new BulkSource(
@@ -199,14 +199,14 @@ final class WorkRounds {
    * @return whether another may find work before the open entry is sealed
    */
   boolean scheduleJobs() {
-    boolean held = tip.getState().getClusterInfo().getHoldMs() > 0;
+    boolean held = proposed.getState().getClusterInfo().getHoldMs() > 0;
     if (startsHeld && !held) {
       recoverQueue();
     }
     startsHeld = held;
     // These steps only queue jobs.
     boolean moreWork = steps.runStep(StepKind.WORKER_CHANGES, workerWatcher::handleChanges);
-    if (tip.isEntryFull()) {
+    if (proposed.isEntryFull()) {
       var _ = steps.runStep(StepKind.WORKER_CHANGES, placer::pollWorkerChanges);
     }
     moreWork |= steps.runStep(StepKind.RECOVERY, recoveryScan::queueUnsettledJobs);
@@ -217,18 +217,18 @@ final class WorkRounds {
 
   /** Returns whether there was any work. */
   private boolean runQueuedSteps() {
-    if (bulkSequence != tip.getSequence()) {
-      bulkSequence = tip.getSequence();
+    if (bulkSequence != proposed.getSequence()) {
+      bulkSequence = proposed.getSequence();
       bulkBytes = 0;
     }
     bulkSources.forEach(BulkSource::enqueue);
-    long startWork = tip.getWork();
+    long startWork = proposed.getWork();
     bulkWork = 0;
     boolean worked = false;
     long startNanos = steps.getTotalStepNanos();
     while (steps.getTotalStepNanos() - startNanos < MAX_ROUND_NANOS
-        && tip.getWork() - startWork - bulkWork < SMALL_WORK_PER_ROUND
-        && !tip.isEntryFull()) {
+        && proposed.getWork() - startWork - bulkWork < SMALL_WORK_PER_ROUND
+        && !proposed.isEntryFull()) {
       handleNewWorkerChanges();
       boolean placed = steps.runStep(StepKind.PLACEMENT, placer::runUnit);
       handleNewWorkerChanges();
@@ -237,7 +237,7 @@ final class WorkRounds {
       }
       boolean acceptsBulk =
           bulkWork < BULK_WORK_PER_ROUND && bulkBytes < BULK_BYTES_PER_ENTRY && bulkWindow.isOpen();
-      var entry = tip.isEntryFull() ? null : work.pollEntry(acceptsBulk);
+      var entry = proposed.isEntryFull() ? null : work.pollEntry(acceptsBulk);
       if (entry == null && !placed) {
         break;
       } else if (entry != null) {
@@ -245,8 +245,8 @@ final class WorkRounds {
         worked |= !entry.getItem().item().isBulk();
       }
     }
-    recoveryScan.setLeaderBusy(tip.getWork() - startWork - bulkWork >= SMALL_WORK_PER_ROUND);
-    return worked || tip.getWork() > startWork;
+    recoveryScan.setLeaderBusy(proposed.getWork() - startWork - bulkWork >= SMALL_WORK_PER_ROUND);
+    return worked || proposed.getWork() > startWork;
   }
 
   /** A step may change a worker, as a drain does, and the next may be a pass over its jobs. */
@@ -259,9 +259,9 @@ final class WorkRounds {
   /** Returns the step's work if it was bulk work, or else 0. */
   private long runEntry(FairQueue.Entry<WorkQueue.Queued> entry) {
     WorkQueue.Item item = entry.getItem().item();
-    long startWork = tip.getWork();
+    long startWork = proposed.getWork();
     long startCost = work.readOwnCost();
-    int startBytes = tip.getEntryBytes();
+    int startBytes = proposed.getEntryBytes();
     bulkWindow.setRecording(item.isBulk());
     if (item instanceof WorkQueue.Task task) {
       task.run();
@@ -273,7 +273,7 @@ final class WorkRounds {
     }
     bulkWindow.setRecording(false);
     work.chargeEntry(entry, work.readOwnCost() - startCost);
-    bulkBytes += item.isBulk() ? tip.getEntryBytes() - startBytes : 0;
-    return item.isBulk() ? tip.getWork() - startWork : 0;
+    bulkBytes += item.isBulk() ? proposed.getEntryBytes() - startBytes : 0;
+    return item.isBulk() ? proposed.getWork() - startWork : 0;
   }
 }

@@ -65,30 +65,30 @@ public final class BatchRuns {
    * dependencies. If no slot is left to run, the job finishes at once, so that it needs neither
    * quota nor its dependencies. Otherwise it waits for its dependencies again.
    */
-  public static void resumeOrFinish(Tip tip, JobState old, JobState job) {
+  public static void resumeOrFinish(ProposedState proposed, JobState old, JobState job) {
     JobSpec spec = job.getSpec();
-    boolean isWaiting = spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet();
+    boolean isWaiting = spec.getDependsOnCount() > 0 && !job.record().getDependenciesMet();
     if (spec.getType() != JobType.BATCH
-        || job.job().getStopped()
-        || (old.job().getFinishedAtMs() == 0 && !isWaiting)) {
+        || job.record().getStopped()
+        || (old.record().getFinishedAtMs() == 0 && !isWaiting)) {
       return;
     }
     EndCounts ends = countEnds(job);
-    Job.Builder record = job.job().toBuilder();
+    Job.Builder record = job.record().toBuilder();
     JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
     // A job without slots never finishes.
     if (spec.getCount() == 0 || ends.completedCount() + ends.abandonedCount() < spec.getCount()) {
       if (record.getDependenciesMet()) {
-        tip.commitTransaction(write.setJob(record.clearDependenciesMet()));
+        proposed.commitTransaction(write.setJob(record.clearDependenciesMet()));
       }
     } else if (job.getSummary().getLiveSlotCount() == 0 && deleteSurplusSlots(job, write)) {
       record
           .setDependenciesMet(spec.getDependsOnCount() > 0)
           .clearAwaitedChildren()
-          .setFinishedAtMs(tip.getWallMillis())
+          .setFinishedAtMs(proposed.getWallMillis())
           .setFailed(ends.abandonedCount() > 0)
           .clearBlockedReason();
-      tip.commitTransaction(write.setJob(record));
+      proposed.commitTransaction(write.setJob(record));
     }
   }
 

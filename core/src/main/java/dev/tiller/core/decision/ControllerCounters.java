@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 
 /** Counts what this server's controllers have done, over all its terms. Read by any thread. */
 public final class ControllerCounters {
-  /** Planned placements that failed the check against the tip. */
+  /** Planned placements that failed the check against the proposed state. */
   public final LongAdder placementConflicts = new LongAdder();
 
   public final LongAdder evaluationTimeouts = new LongAdder();

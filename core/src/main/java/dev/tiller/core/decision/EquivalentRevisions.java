@@ -28,14 +28,14 @@ public final class EquivalentRevisions {
 
   /** Returns whether {@code revision} has been superseded by one that does the same work. */
   public static boolean isListed(JobState job, long revision) {
-    return job.job().getEquivalentRevisionsList().contains(revision);
+    return job.record().getEquivalentRevisionsList().contains(revision);
   }
 
   /**
    * Returns {@code Job.equivalent_revisions} for when {@code spec}, which has another revision,
    * succeeds the current spec of {@code job}. It visits every slot.
    */
-  static List<Long> listAfterChange(JobState job, JobSpec spec) {
+  public static List<Long> listAfterChange(JobState job, JobSpec spec) {
     if (spec.getType() != JobType.BATCH || !extractWork(spec).equals(extractWork(job.getSpec()))) {
       return List.of();
     }

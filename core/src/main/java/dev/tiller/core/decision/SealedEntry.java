@@ -2,11 +2,14 @@ package dev.tiller.core.decision;
 
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.PendingHashes;
+import dev.tiller.core.state.apply.PendingHashes;
 
-/** An entry whose digests lack the hashes that its {@link Tip} has deferred. */
+/** An entry whose digests lack the hashes that its {@link ProposedState} has deferred. */
 public final class SealedEntry {
-  /** The sum of the deferred hashes of all completed entries since the tip's last restart. */
+  /**
+   * The sum of the deferred hashes of all completed entries since the proposed state's last
+   * restart.
+   */
   static final class DigestOffset {
     private long value;
   }
@@ -29,7 +32,7 @@ public final class SealedEntry {
 
   /**
    * Returns the entry to propose. Call it once, on any thread, after the call for each earlier
-   * entry of the tip has returned.
+   * entry of the proposed state has returned.
    */
   public Entry completeEntry() {
     long baseOffset = sharedOffset.value;
@@ -46,7 +49,10 @@ public final class SealedEntry {
         .build();
   }
 
-  /** Gives the tip's state after this entry its true digest. Requires {@link #completeEntry}. */
+  /**
+   * Gives the proposed state's state after this entry its true digest. Requires {@link
+   * #completeEntry}.
+   */
   public ClusterState completeState(ClusterState stateAfter) {
     return stateAfter.addToDigest(offset);
   }

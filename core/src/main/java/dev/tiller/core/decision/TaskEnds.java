@@ -80,7 +80,7 @@ public final class TaskEnds {
 
   public static Task orderStop(JobState job, Task liveTask, StopReason reason, long wallMillis) {
     Task.Builder task = liveTask.toBuilder().setStopReason(reason);
-    JobVersion version = task.getHealthy() ? job.findVersion(job.job().getVersion()) : null;
+    JobVersion version = task.getHealthy() ? job.findVersion(job.record().getVersion()) : null;
     if (version != null && version.getSpec().getShutdownDelayMs() > 0) {
       task.setShutdownDelayMs(version.getSpec().getShutdownDelayMs()).setWithdrawnAtMs(wallMillis);
     }
@@ -115,8 +115,8 @@ public final class TaskEnds {
     }
     // Only a rollout from feature level 3 has a start_sequence.
     slot.setInterruptedUnhealthy(
-        !task.getHealthy() && job.job().getRollout().getStartSequence() != 0);
-    return task.getHealthy() ? slot.setInterruptedVersion(job.job().getVersion()) : slot;
+        !task.getHealthy() && job.record().getRollout().getStartSequence() != 0);
+    return task.getHealthy() ? slot.setInterruptedVersion(job.record().getVersion()) : slot;
   }
 
   /**
@@ -131,9 +131,9 @@ public final class TaskEnds {
     }
   }
 
-  public static TaskEnd.Builder createEnd(Tip tip, Task task, StopReason reason) {
-    TaskEnd.Builder end = createEnd(task, reason, tip.getWallMillis());
-    return task.getPortsCount() > 0 && FeatureLevels.hasLevel4(tip.getState())
+  public static TaskEnd.Builder createEnd(ProposedState proposed, Task task, StopReason reason) {
+    TaskEnd.Builder end = createEnd(task, reason, proposed.getWallMillis());
+    return task.getPortsCount() > 0 && FeatureLevels.hasLevel4(proposed.getState())
         ? end.addAllPorts(task.getPortsList())
         : end;
   }

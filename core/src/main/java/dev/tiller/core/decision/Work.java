@@ -28,7 +28,7 @@ public final class Work {
   /** Every server transfers, stores and parses an entry's bytes, at about 160 MB/s. */
   private static final int LOG_BYTES_PER_UNIT = 16;
 
-  static final int STEP = 20;
+  public static final int STEP = 20;
   public static final int SLOT_CLASSIFICATION = 2;
   public static final int WORKER_LOOKUP_BY_NAME = 6;
   private static final int PLACEMENT_CHECK = 10;
@@ -47,8 +47,8 @@ public final class Work {
    * Returns a counter of what flows pay for: the thread's work and the log's bytes. Only a
    * difference within one entry has a meaning.
    */
-  public static long readCost(Tip tip) {
-    return tip.getWork() + tip.getEntryBytes() / LOG_BYTES_PER_UNIT;
+  public static long readCost(ProposedState proposed) {
+    return proposed.getWork() + proposed.getEntryBytes() / LOG_BYTES_PER_UNIT;
   }
 
   static int estimateWrite(Transaction transaction) {
@@ -111,8 +111,9 @@ public final class Work {
    * Tests a placement in a step that may be another job's, under a {@link WorkLimit} of its own.
    * Beyond that limit it returns true, which leaves the test to a step of the placement's job.
    */
-  public static boolean mayMatchPlacement(Tip tip, WorkerState worker, Placement placement) {
-    return mayMatchPlacement(tip::addWork, worker, placement);
+  public static boolean mayMatchPlacement(
+      ProposedState proposed, WorkerState worker, Placement placement) {
+    return mayMatchPlacement(proposed::addWork, worker, placement);
   }
 
   /** The same, for an earlier version's placement, whose cost must not quarantine its job. */

@@ -1,8 +1,8 @@
 package dev.tiller.core.leases;
 
 import com.google.common.primitives.Ints;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
-import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.TermMark;
@@ -27,8 +27,9 @@ public final class Epochs {
   private Epochs() {}
 
   /** Brings the epoch, the length of its hold and the mark of this term up to date. */
-  public static void recordHistory(Tip tip, long epoch, long termMarkId, int maxLeaseMillis) {
-    ClusterInfo old = tip.getState().getClusterInfo();
+  public static void recordHistory(
+      ProposedState proposed, long epoch, long termMarkId, int maxLeaseMillis) {
+    ClusterInfo old = proposed.getState().getClusterInfo();
     boolean marked =
         old.getTermMarksCount() > 0 && old.getTermMarksList().getLast().getId() == termMarkId;
     if (marked && old.getEpoch() == epoch) {
@@ -36,8 +37,10 @@ public final class Epochs {
     }
     ClusterInfo.Builder info = old.toBuilder();
     if (old.getEpoch() != epoch) {
-      info = createEpochInfo(tip.getState(), tip.getWallMillis(), maxLeaseMillis).setEpoch(epoch);
-      tip.skipToSequence(info.getEpochSequence());
+      info =
+          createEpochInfo(proposed.getState(), proposed.getWallMillis(), maxLeaseMillis)
+              .setEpoch(epoch);
+      proposed.skipToSequence(info.getEpochSequence());
     } else if (old.getHoldMs() > 0) {
       info.setHoldMs(Math.max(old.getHoldMs(), maxLeaseMillis));
     }
@@ -45,8 +48,9 @@ public final class Epochs {
     if (info.getTermMarksCount() == Histories.MAX_TERM_MARK_COUNT) {
       info.removeTermMarks(0);
     }
-    info.addTermMarks(TermMark.newBuilder().setId(termMarkId).setFirstSequence(tip.getSequence()));
-    commitInfo(tip, info);
+    info.addTermMarks(
+        TermMark.newBuilder().setId(termMarkId).setFirstSequence(proposed.getSequence()));
+    commitInfo(proposed, info);
   }
 
   /**
@@ -75,20 +79,20 @@ public final class Epochs {
   }
 
   /** Starts an unfinished hold anew, because another history may just have granted leases. */
-  public static void restartHold(Tip tip) {
-    ClusterInfo info = tip.getState().getClusterInfo();
+  public static void restartHold(ProposedState proposed) {
+    ClusterInfo info = proposed.getState().getClusterInfo();
     if (info.getHoldMs() > 0) {
-      commitInfo(tip, info.toBuilder().setHoldSequence(tip.getSequence()));
+      commitInfo(proposed, info.toBuilder().setHoldSequence(proposed.getSequence()));
     }
   }
 
   /** Decides an operator's statement that every worker has reconnected or is off. */
-  public static CommandResult confirmRelease(Tip tip) {
-    ClusterState state = tip.getState();
+  public static CommandResult confirmRelease(ProposedState proposed) {
+    ClusterState state = proposed.getState();
     if (state.getClusterInfo().getHoldMs() == 0) {
       return Results.UNCHANGED;
     }
-    List<String> unknownNames = UnknownWorkers.listNames(state, tip.getWallMillis());
+    List<String> unknownNames = UnknownWorkers.listNames(state, proposed.getWallMillis());
     if (!unknownNames.isEmpty()) {
       return Results.createError(
           CommandResult.Code.CONFLICT,
@@ -108,16 +112,16 @@ public final class Epochs {
             worker.info().getName());
       }
     }
-    releaseHold(tip);
+    releaseHold(proposed);
     return Results.APPLIED;
   }
 
-  static void releaseHold(Tip tip) {
-    ClusterInfo info = tip.getState().getClusterInfo();
-    commitInfo(tip, info.toBuilder().clearHoldMs().clearHoldSequence());
+  static void releaseHold(ProposedState proposed) {
+    ClusterInfo info = proposed.getState().getClusterInfo();
+    commitInfo(proposed, info.toBuilder().clearHoldMs().clearHoldSequence());
   }
 
-  private static void commitInfo(Tip tip, ClusterInfo.Builder info) {
-    tip.commitTransaction(Transaction.newBuilder().setClusterInfo(info).build());
+  private static void commitInfo(ProposedState proposed, ClusterInfo.Builder info) {
+    proposed.commitTransaction(Transaction.newBuilder().setClusterInfo(info).build());
   }
 }

@@ -1,13 +1,13 @@
 package dev.tiller.core.leases;
 
-import dev.tiller.core.commands.VolumeCommands;
-import dev.tiller.core.commands.WorkerCommands;
+import dev.tiller.core.controller.commands.VolumeCommands;
+import dev.tiller.core.controller.commands.WorkerCommands;
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.JobQueue;
-import dev.tiller.core.decision.Lane;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.TaskEnds;
-import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
@@ -25,11 +25,11 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.AssignedSlot;
-import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlewedClocks;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerState.SlotPage;
+import dev.tiller.core.state.collections.IntTrie;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ public final class LeaseMonitor {
   /** Bounds the writes while thousands of workers are slow to reconnect. */
   private static final int MAX_DISCONNECTIONS_PER_SCAN = 64;
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final JobQueue queue;
   private final ControllerCounters counters;
   // No worker could renew during an outage before this entry.
@@ -90,11 +90,11 @@ public final class LeaseMonitor {
   // The record of nextWorkerId at its first page, or null once a page may have had a retired task.
   private @Nullable Worker recordWithoutRetiredTask;
 
-  public LeaseMonitor(Tip tip, JobQueue queue, ControllerCounters counters) {
-    this.tip = tip;
+  public LeaseMonitor(ProposedState proposed, JobQueue queue, ControllerCounters counters) {
+    this.proposed = proposed;
     this.queue = queue;
     this.counters = counters;
-    this.firstSequence = tip.getSequence();
+    this.firstSequence = proposed.getSequence();
   }
 
   /** Returns the elapsed times for which servers should send attestations. */
@@ -108,27 +108,27 @@ public final class LeaseMonitor {
 
   public boolean isScanDue() {
     return unscannedCount == 0
-        && (lastScanNanos == 0 || tip.getNowNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS);
+        && (lastScanNanos == 0 || proposed.getNowNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS);
   }
 
   /** Starts a search for workers whose shortest lease some server attests to have run out. */
   public void scanWorkers(List<Attestation> newAttestations) {
-    lastScanNanos = tip.getNowNanos();
-    if (seenSurgeAfterChangeCount != tip.getSurgeAfterChangeCount()
+    lastScanNanos = proposed.getNowNanos();
+    if (seenSurgeAfterChangeCount != proposed.getSurgeAfterChangeCount()
         && lastScanNanos - deadlinesClearedNanos >= MIN_DEADLINE_RETENTION_NANOS) {
-      seenSurgeAfterChangeCount = tip.getSurgeAfterChangeCount();
+      seenSurgeAfterChangeCount = proposed.getSurgeAfterChangeCount();
       deadlinesClearedNanos = lastScanNanos;
       deadlinesByWorker.clear();
     }
     requestedElapsedMillis = attestations.getNeededElapsedMillis();
-    ClusterInfo info = tip.getState().getClusterInfo();
+    ClusterInfo info = proposed.getState().getClusterInfo();
     attestations = new LeaseAttestations(info, newAttestations);
     // The lost history may have workers of any version.
     int holdMillis = SlewedClocks.getSlewedLeaseMillis(info.getHoldMs());
     if (holdMillis > 0 && attestations.isExpired(info.getHoldSequence(), holdMillis)) {
-      Epochs.releaseHold(tip);
+      Epochs.releaseHold(proposed);
     }
-    scannedWorkers = tip.getState().getWorkers();
+    scannedWorkers = proposed.getState().getWorkers();
     unscannedCount = scannedWorkers.size();
     nextWorkerId = 0;
     disconnectionCount = 0;
@@ -137,9 +137,12 @@ public final class LeaseMonitor {
   /** Does a bounded amount of work, and returns whether more is ready. */
   public boolean expireLeases() {
     int budget = SCANNED_WORKERS_PER_STEP;
-    long workLimit = tip.getWork() + WRITE_WORK_PER_STEP;
-    while (budget > 0 && tip.getWork() < workLimit && unscannedCount > 0 && !tip.isEntryFull()) {
-      WorkerState worker = tip.getState().findWorker(nextWorkerId);
+    long workLimit = proposed.getWork() + WRITE_WORK_PER_STEP;
+    while (budget > 0
+        && proposed.getWork() < workLimit
+        && unscannedCount > 0
+        && !proposed.isEntryFull()) {
+      WorkerState worker = proposed.getState().findWorker(nextWorkerId);
       budget--;
       boolean isOverdue = worker != null && isOverdue(worker);
       if (worker != null && isOverdue) {
@@ -169,18 +172,19 @@ public final class LeaseMonitor {
    * failed too.
    */
   private WorkerState disconnectIfSilent(WorkerState worker) {
-    long sequence = Math.max(tip.getState().getRenewalSequence(worker.id()), firstSequence);
+    long sequence = Math.max(proposed.getState().getRenewalSequence(worker.id()), firstSequence);
     if (worker.status() != Worker.Status.READY
         || !attestations.isExpired(sequence, Leases.MIN_LEASE_MILLIS)
         || attestations.isExpired(sequence, Leases.DEFAULT_LEASE_MILLIS)
         || disconnectionCount++ >= MAX_DISCONNECTIONS_PER_SCAN) {
       return worker;
     }
-    tip.commitTransaction(
+    proposed.commitTransaction(
         Transaction.newBuilder()
-            .addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DISCONNECTED))
+            .addPutWorkers(
+                WorkerCommands.changeStatus(proposed, worker, Worker.Status.DISCONNECTED))
             .build());
-    return Objects.requireNonNull(tip.getState().findWorker(worker.id()));
+    return Objects.requireNonNull(proposed.getState().findWorker(worker.id()));
   }
 
   /** Returns false, and checks nothing, if all slots of the overdue worker need a check. */
@@ -189,23 +193,23 @@ public final class LeaseMonitor {
     if (deadlines == null || worker.isDeclaredOff()) {
       return false;
     }
-    tip.addWork(WORK_PER_SLOT);
+    proposed.addWork(WORK_PER_SLOT);
     List<AssignedSlot> slots =
         deadlines.pollChangedSlots(
-            attestations, worker, tip.getState().getRenewalSequence(worker.id()));
+            attestations, worker, proposed.getState().getRenewalSequence(worker.id()));
     if (slots != null && !slots.isEmpty()) {
-      tip.addWork((long) WORK_PER_SLOT * slots.size());
+      proposed.addWork((long) WORK_PER_SLOT * slots.size());
       expireWorker(worker, slots, deadlines);
     }
     return slots != null;
   }
 
   private PendingDeadlines createDeadlines(WorkerState worker) {
-    return new PendingDeadlines(worker, tip.getState().getRenewalSequence(worker.id()));
+    return new PendingDeadlines(worker, proposed.getState().getRenewalSequence(worker.id()));
   }
 
   private void checkPage(WorkerState worker, SlotPage page) {
-    tip.addWork((long) WORK_PER_SLOT * page.slots().size());
+    proposed.addWork((long) WORK_PER_SLOT * page.slots().size());
     if (slotCursor == SlotPage.FIRST_CURSOR) {
       recordWithoutRetiredTask = worker.worker();
       deadlinesByWorker.remove(worker.id());
@@ -227,7 +231,7 @@ public final class LeaseMonitor {
   }
 
   public CommandResult removeWorker(RemoveWorker command) {
-    WorkerState worker = tip.getState().findWorker(command.getName());
+    WorkerState worker = proposed.getState().findWorker(command.getName());
     if (worker == null) {
       return Results.UNCHANGED;
     }
@@ -245,13 +249,13 @@ public final class LeaseMonitor {
           worker.status(),
           worker.getSlotCount());
     }
-    tip.commitTransaction(
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(worker.worker().toBuilder().setDeclaredOff(true))
             .build());
     // The next scan ends the tasks of further pages.
     expireWorker(
-        Objects.requireNonNull(tip.getState().findWorker(worker.id())),
+        Objects.requireNonNull(proposed.getState().findWorker(worker.id())),
         worker.readSlotPage(SlotPage.FIRST_CURSOR).slots(),
         createDeadlines(worker));
     return Results.APPLIED;
@@ -267,7 +271,7 @@ public final class LeaseMonitor {
 
   private boolean isOverdue(WorkerState worker) {
     return worker.isDeclaredOff()
-        || (tip.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
+        || (proposed.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
             && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0));
   }
 
@@ -293,16 +297,16 @@ public final class LeaseMonitor {
       WorkerState worker, List<AssignedSlot> slots, PendingDeadlines deadlines) {
     Transaction.Builder transaction = Transaction.newBuilder();
     Set<Attestation> proof = new LinkedHashSet<>();
-    long renewalSequence = tip.getState().getRenewalSequence(worker.id());
+    long renewalSequence = proposed.getState().getRenewalSequence(worker.id());
     if (worker.status() != Worker.Status.DOWN
         && deadlines.checkLease(attestations, renewalSequence, Leases.DEFAULT_LEASE_MILLIS)) {
-      transaction.addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DOWN));
+      transaction.addPutWorkers(WorkerCommands.changeStatus(proposed, worker, Worker.Status.DOWN));
       proof.addAll(attestations.getProof(Leases.DEFAULT_LEASE_MILLIS));
       counters.expiredWorkers.increment();
     }
     slots.forEach(assigned -> expireTasks(worker, assigned, transaction, proof, deadlines));
     if (worker.isDeclaredOff() && transaction.getJobWritesCount() == worker.getSlotCount()) {
-      VolumeCommands.deferDeletions(tip, queue, worker);
+      VolumeCommands.deferDeletions(proposed, queue, worker);
       transaction.addDeletedWorkerIds(worker.id());
     } else if (transaction.getPutWorkersCount() + transaction.getJobWritesCount() == 0) {
       return;
@@ -312,10 +316,10 @@ public final class LeaseMonitor {
         && worker.status() == Worker.Status.READY
         && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(
-          WorkerCommands.changeStatus(tip, worker, Worker.Status.DISCONNECTED));
+          WorkerCommands.changeStatus(proposed, worker, Worker.Status.DISCONNECTED));
     }
     recordLostTasks(worker, transaction);
-    tip.commitTransaction(transaction.addAllAttestations(proof).build());
+    proposed.commitTransaction(transaction.addAllAttestations(proof).build());
   }
 
   /** A slot forgets its lost task once it has a successor, so the silent worker's record has it. */
@@ -355,7 +359,7 @@ public final class LeaseMonitor {
     if (surgeAfterMillis == 0) {
       return;
     }
-    long renewalSequence = tip.getState().getRenewalSequence(slot.getTask());
+    long renewalSequence = proposed.getState().getRenewalSequence(slot.getTask());
     if (slot.getTask().getSilentRenewalSequence() != renewalSequence
         && deadlines.checkSilence(attestations, renewalSequence, surgeAfterMillis)) {
       Slot.Builder marked = slot.toBuilder();
@@ -382,14 +386,14 @@ public final class LeaseMonitor {
       }
       int leaseMillis = SlewedClocks.getMaxLeaseMillis(worker, task);
       if (worker.worker().getDeclaredOff()) {
-        ends.add(TaskEnds.createEnd(tip, task, StopReason.WORKER_REMOVED).build());
+        ends.add(TaskEnds.createEnd(proposed, task, StopReason.WORKER_REMOVED).build());
       } else if (deadlines.checkLease(
-          attestations, tip.getState().getRenewalSequence(task), leaseMillis)) {
-        ends.add(TaskEnds.createEnd(tip, task, StopReason.LOST).build());
+          attestations, proposed.getState().getRenewalSequence(task), leaseMillis)) {
+        ends.add(TaskEnds.createEnd(proposed, task, StopReason.LOST).build());
         proof.addAll(attestations.getProof(leaseMillis));
       }
     }
-    JobState job = tip.getState().findJob(assigned.jobName());
+    JobState job = proposed.getState().findJob(assigned.jobName());
     if (job == null) {
       return;
     }

@@ -11,9 +11,9 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.Snapshot;
-import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.apply.TransactionApplier;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.util.List;
 
 /** Turns a backup into the first state of a new cluster, without breaking a lease. */

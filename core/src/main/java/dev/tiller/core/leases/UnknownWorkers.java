@@ -1,7 +1,7 @@
 package dev.tiller.core.leases;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.KeyReplacement;
 import dev.tiller.core.state.ClusterState;
@@ -71,11 +71,11 @@ public final class UnknownWorkers {
   }
 
   /** Declares one machine off. Returns false if {@code workerName} is not an unknown worker. */
-  public static boolean declareOff(Tip tip, String workerName) {
-    for (Report report : listReports(tip.getState(), tip.getWallMillis())) {
+  public static boolean declareOff(ProposedState proposed, String workerName) {
+    for (Report report : listReports(proposed.getState(), proposed.getWallMillis())) {
       if (report.workerName().equals(workerName)) {
         Incident incident = report.createIncident(OFF_DETAIL);
-        tip.recordIncident(incident.getKind(), incident.getSubject(), incident.getDetail());
+        proposed.recordIncident(incident.getKind(), incident.getSubject(), incident.getDetail());
         return true;
       }
     }

@@ -3,7 +3,7 @@ package dev.tiller.core.placement;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.planner.Fit;
@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * worker lists the narrow classes that it belongs to. The broad ones are too large for that, and
  * are indexed by their smallest job instead.
  */
-final class BlockedJobs {
+public final class BlockedJobs {
   private static final int MAX_NARROW_WORKER_COUNT = 128;
   private static final int UPDATE_WORK = 30;
   private static final int CLASS_VISIT_WORK = 10;
 
-  record Position(WorkerClass workerClass, FitTree.Node<WaitingJob> node) {}
+  public record Position(WorkerClass workerClass, FitTree.Node<WaitingJob> node) {}
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final WorkerClassifier classifier;
   private final Map<Placement, WorkerClass> classesByPlacement = new HashMap<>();
   private final Long2ObjectMap<WorkerClass> classesById = new Long2ObjectOpenHashMap<>();
@@ -44,8 +44,8 @@ final class BlockedJobs {
   // The work of matching one worker against every class.
   private long totalMatchWork;
 
-  BlockedJobs(Tip tip, WorkerClassifier classifier) {
-    this.tip = tip;
+  BlockedJobs(ProposedState proposed, WorkerClassifier classifier) {
+    this.proposed = proposed;
     this.classifier = classifier;
   }
 
@@ -105,7 +105,7 @@ final class BlockedJobs {
 
   /** Adds the worker to its classes. Returns false instead if that would pass {@code workLimit}. */
   boolean matchWorker(WorkerState worker, long workLimit) {
-    if (tip.getWork() + totalMatchWork > workLimit) {
+    if (proposed.getWork() + totalMatchWork > workLimit) {
       return false;
     }
     classesById.values().forEach(workerClass -> matchWorker(worker, workerClass, Long.MAX_VALUE));
@@ -115,11 +115,11 @@ final class BlockedJobs {
   /** The same for one class. */
   boolean matchWorker(WorkerState worker, WorkerClass workerClass, long workLimit) {
     int work = estimateMatchWork(workerClass);
-    if (tip.getWork() + work > workLimit) {
+    if (proposed.getWork() + work > workLimit) {
       return false;
     }
-    tip.addWork(work);
-    if (Work.mayMatchPlacement(tip, worker, workerClass.placement)) {
+    proposed.addWork(work);
+    if (Work.mayMatchPlacement(proposed, worker, workerClass.placement)) {
       addWorker(workerClass, worker.id());
     }
     return true;
@@ -138,7 +138,7 @@ final class BlockedJobs {
   }
 
   private void addWorker(WorkerClass workerClass, int workerId) {
-    tip.addWork(1);
+    proposed.addWork(1);
     if (workerClass.workerBits != null
         || workerClass.listedWorkerIds.size() > MAX_NARROW_WORKER_COUNT) {
       makeBroad(workerClass).set(workerId);
@@ -168,13 +168,13 @@ final class BlockedJobs {
   }
 
   private void unlistWorkers(WorkerClass workerClass) {
-    tip.addWork(workerClass.listedWorkerIds.size());
+    proposed.addWork(workerClass.listedWorkerIds.size());
     workerClass.listedWorkerIds.forEach(id -> narrowClassesByWorker.remove(id, workerClass));
     workerClass.listedWorkerIds.clear();
   }
 
   private void updateBroadClass(WorkerClass workerClass) {
-    tip.addWork(UPDATE_WORK);
+    proposed.addWork(UPDATE_WORK);
     if (workerClass.node != null) {
       broadClasses.removeNode(workerClass.node);
     }
@@ -211,7 +211,7 @@ final class BlockedJobs {
     if (narrowClassesByWorker.containsKey(worker.id())) {
       narrowClassesByWorker.get(worker.id()).forEach(search::visitClass);
     }
-    tip.addWork(1 + query.visitCount);
+    proposed.addWork(1 + query.visitCount);
     return search.first;
   }
 }

@@ -1,7 +1,7 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.TaskEnds;
-import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slot;
@@ -41,14 +41,14 @@ public final class FaultyWorkers {
   /** A task of {@code family}, a job or a template's children, whose successor has succeeded. */
   private record Evidence(String family, TaskEnd failure) {}
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final Int2LongMap succeededTaskIds = new Int2LongOpenHashMap();
   private final Int2ObjectMap<Evidence> evidenceByWorker = new Int2ObjectOpenHashMap<>();
   private final IntSet suspectIds = new IntLinkedOpenHashSet();
   private final IntLinkedOpenHashSet avoidedIds = new IntLinkedOpenHashSet();
 
-  FaultyWorkers(Tip tip) {
-    this.tip = tip;
+  FaultyWorkers(ProposedState proposed) {
+    this.proposed = proposed;
   }
 
   /** Returns how many of {@code workerCount} workers may be taken for faulty: a tenth, or one. */
@@ -70,7 +70,7 @@ public final class FaultyWorkers {
   }
 
   /** Returns the workers on which the latest task with a known outcome has failed. */
-  IntSet getSuspectIds() {
+  public IntSet getSuspectIds() {
     return suspectIds.size() > MAX_SUSPECT_COUNT ? IntSets.emptySet() : suspectIds;
   }
 
@@ -121,7 +121,7 @@ public final class FaultyWorkers {
 
   /** A task that was placed on a worker known to be faulty had no other, and its failure counts. */
   private boolean isExcused(TaskEnd failure) {
-    WorkerState worker = tip.getState().findWorker(failure.getWorkerId());
+    WorkerState worker = proposed.getState().findWorker(failure.getWorkerId());
     return worker != null
         && worker.worker().hasFault()
         && failure.getTaskId() <= worker.worker().getFault().getLastTaskId();
@@ -133,7 +133,7 @@ public final class FaultyWorkers {
     if (task.getId() > succeededTaskIds.get(workerId)) {
       succeededTaskIds.put(workerId, task.getId());
       suspectIds.remove(workerId);
-      WorkerState worker = tip.getState().findWorker(workerId);
+      WorkerState worker = proposed.getState().findWorker(workerId);
       if (worker != null && worker.hasFault() && disprovesFault(task, worker)) {
         writeWorker(worker.worker().toBuilder().clearFault());
       }
@@ -156,7 +156,7 @@ public final class FaultyWorkers {
   }
 
   private void addEvidence(Evidence evidence) {
-    WorkerState worker = tip.getState().findWorker(evidence.failure().getWorkerId());
+    WorkerState worker = proposed.getState().findWorker(evidence.failure().getWorkerId());
     if (worker == null || !isCurrent(evidence, worker)) {
       return;
     }
@@ -165,7 +165,7 @@ public final class FaultyWorkers {
         || earlier.family().equals(evidence.family())
         || !isCurrent(earlier, worker)
         || Fit.isFaulty(worker)
-        || avoidedIds.size() >= getLimit(tip.getState().getWorkers().size())) {
+        || avoidedIds.size() >= getLimit(proposed.getState().getWorkers().size())) {
       return;
     }
     int avoidanceCount = worker.worker().getFault().getAvoidanceCount();
@@ -176,9 +176,9 @@ public final class FaultyWorkers {
             .setReason(
                 "tasks failed here and then succeeded on other workers: %s, and %s"
                     .formatted(formatEvidence(earlier), formatEvidence(evidence)))
-            .setRetryAtMs(tip.getWallMillis() + avoidanceMillis)
+            .setRetryAtMs(proposed.getWallMillis() + avoidanceMillis)
             .setAvoidanceCount(avoidanceCount + 1)
-            .setLastTaskId(tip.getState().getLastTaskId());
+            .setLastTaskId(proposed.getState().getLastTaskId());
     writeWorker(worker.worker().toBuilder().setFault(fault));
   }
 
@@ -190,7 +190,7 @@ public final class FaultyWorkers {
     return failure.getTaskId() > succeededTaskIds.get(worker.id())
         && failure.getTaskId() > worker.worker().getFault().getLastTaskId()
         && failure.getTaskId() > worker.worker().getPrecedingTaskId()
-        && tip.getWallMillis() - failure.getEndedAtMs() < EVIDENCE_LIFETIME_MILLIS;
+        && proposed.getWallMillis() - failure.getEndedAtMs() < EVIDENCE_LIFETIME_MILLIS;
   }
 
   /** Every token can read a worker, so this names no job. */
@@ -204,12 +204,12 @@ public final class FaultyWorkers {
   void retryWorkers() {
     for (int count = Math.min(CHECKS_PER_TICK, avoidedIds.size()); count > 0; count--) {
       int workerId = avoidedIds.removeFirstInt();
-      WorkerState worker = tip.getState().findWorker(workerId);
+      WorkerState worker = proposed.getState().findWorker(workerId);
       recordChange(workerId, worker);
       if (worker == null || !Fit.isFaulty(worker)) {
         continue;
       }
-      long remainingMillis = worker.worker().getFault().getRetryAtMs() - tip.getWallMillis();
+      long remainingMillis = worker.worker().getFault().getRetryAtMs() - proposed.getWallMillis();
       // A step back of the wall clock cannot prolong it beyond the maximum.
       if (remainingMillis <= 0 || remainingMillis > MAX_AVOIDANCE_MILLIS) {
         Worker.Builder record = worker.worker().toBuilder();
@@ -220,7 +220,7 @@ public final class FaultyWorkers {
   }
 
   private void writeWorker(Worker.Builder record) {
-    tip.commitTransaction(
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(record)
             .setWorkerChange(Transaction.WorkerChange.FAULT)

@@ -14,20 +14,20 @@ import org.jspecify.annotations.Nullable;
  * CPU order, and each node knows the least demand and rank below it. So a search that finds nothing
  * to fit in CPU and memory visits a logarithmic number of nodes.
  */
-final class FitTree<T> {
+public final class FitTree<T> {
   /** One search, which may span several trees. The visitor lowers the bound as it finds values. */
-  static final class Query {
+  public static final class Query {
     final WorkerUsage free;
     long rankBound;
-    int visitCount;
+    public int visitCount;
 
-    Query(WorkerUsage free, long rankBound) {
+    public Query(WorkerUsage free, long rankBound) {
       this.free = free;
       this.rankBound = rankBound;
     }
   }
 
-  static final class Node<T> {
+  public static final class Node<T> {
     private final T value;
     private final WorkerUsage demand;
     private final long rank;
@@ -51,7 +51,7 @@ final class FitTree<T> {
       return leastDemand;
     }
 
-    long getLeastRank() {
+    public long getLeastRank() {
       return leastRank;
     }
 
@@ -89,18 +89,18 @@ final class FitTree<T> {
   private long lastId;
 
   /** Returns null if the tree is empty. */
-  @Nullable Node<T> findRoot() {
+  public @Nullable Node<T> findRoot() {
     return root;
   }
 
-  Node<T> addValue(T value, WorkerUsage demand, long rank) {
+  public Node<T> addValue(T value, WorkerUsage demand, long rank) {
     Node<T> node = new Node<>(value, demand, rank, ++lastId);
     Halves<T> halves = splitTree(root, node);
     root = mergeTrees(mergeTrees(halves.before(), node), halves.after());
     return node;
   }
 
-  void removeNode(Node<T> node) {
+  public void removeNode(Node<T> node) {
     Halves<T> halves = splitTree(root, node);
     root = mergeTrees(halves.before(), halves.after());
   }
@@ -109,7 +109,7 @@ final class FitTree<T> {
    * Returns the value of the lowest rank that fits and passes {@code filter}, and lowers the
    * query's bound to that rank.
    */
-  @Nullable T findFirstFit(Query query, Predicate<T> filter) {
+  public @Nullable T findFirstFit(Query query, Predicate<T> filter) {
     List<T> matches = new ArrayList<>(0);
     visitFits(
         root,

@@ -1,14 +1,26 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.JobQueue;
-import dev.tiller.core.decision.Tip;
-import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.placement.reservation.Claim;
+import dev.tiller.core.placement.reservation.ClaimChecks;
+import dev.tiller.core.placement.reservation.Claims;
+import dev.tiller.core.placement.reservation.Holds;
+import dev.tiller.core.placement.reservation.PendingOffers;
+import dev.tiller.core.placement.reservation.VacatedWorkers;
+import dev.tiller.core.placement.search.EarlyPlans;
+import dev.tiller.core.placement.search.EvaluationDispatcher;
+import dev.tiller.core.placement.search.MoveSearches;
+import dev.tiller.core.placement.search.Moves;
+import dev.tiller.core.placement.search.PlannerPool;
+import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
@@ -27,7 +39,7 @@ public final class PlacementQueue {
   final Holds holds;
   final Searches searches;
   final WaitingJobs waitingJobs;
-  final WakeUps wakeUps;
+  final CapacityOfferDispatcher offerDispatcher;
   final Claims claims;
   final ClaimChecks claimChecks;
   final PendingOffers offers;
@@ -41,26 +53,30 @@ public final class PlacementQueue {
   private final MoveSearches moveSearches;
 
   public PlacementQueue(
-      Tip tip, JobQueue jobQueue, WorkQueue work, PlannerPool pool, ControllerCounters counters) {
+      ProposedState proposed,
+      JobQueue jobQueue,
+      WorkQueue work,
+      PlannerPool pool,
+      ControllerCounters counters) {
     this.jobQueue = jobQueue;
     this.work = work;
-    dispatcher = new EvaluationDispatcher(tip, pool, counters);
-    classifier = new WorkerClassifier(tip, pool);
-    blockedJobs = new BlockedJobs(tip, classifier);
-    faultyWorkers = new FaultyWorkers(tip);
-    holds = new Holds(tip, this::requestSearch);
-    claims = new Claims(tip, work, this::retryRefusals);
+    dispatcher = new EvaluationDispatcher(proposed, pool, counters);
+    classifier = new WorkerClassifier(proposed, pool);
+    blockedJobs = new BlockedJobs(proposed, classifier);
+    faultyWorkers = new FaultyWorkers(proposed);
+    holds = new Holds(proposed, this::requestSearch);
+    claims = new Claims(proposed, work, this::retryRefusals);
     offers = new PendingOffers(work);
-    claimChecks = new ClaimChecks(tip, claims, offers::addWorker);
-    earlyPlans = new EarlyPlans(tip);
+    claimChecks = new ClaimChecks(proposed, claims, offers::addWorker);
+    earlyPlans = new EarlyPlans(proposed);
     searches =
         new Searches(
-            tip, dispatcher, work, earlyPlans, holds, claimChecks, faultyWorkers, counters);
-    waitingJobs = new WaitingJobs(tip, searches, blockedJobs, holds, claims);
-    vacatedWorkers = new VacatedWorkers(tip);
-    wakeUps =
-        new WakeUps(
-            tip,
+            proposed, dispatcher, work, earlyPlans, holds, claimChecks, faultyWorkers, counters);
+    waitingJobs = new WaitingJobs(proposed, searches, blockedJobs, holds, claims);
+    vacatedWorkers = new VacatedWorkers(proposed);
+    offerDispatcher =
+        new CapacityOfferDispatcher(
+            proposed,
             work,
             offers,
             waitingJobs,
@@ -70,7 +86,7 @@ public final class PlacementQueue {
             claims,
             faultyWorkers,
             vacatedWorkers);
-    moveSearches = new MoveSearches(tip, dispatcher, jobQueue::markDirty);
+    moveSearches = new MoveSearches(proposed, dispatcher, jobQueue::markDirty);
   }
 
   public FaultyWorkers getFaultyWorkers() {
@@ -121,7 +137,8 @@ public final class PlacementQueue {
    */
   public boolean isReserved(WorkerState worker, JobState job) {
     long rank = computeRank(job);
-    return Fit.isHeldAgainst(worker, job.name(), rank) || wakeUps.hasPendingOffer(worker, rank);
+    return Fit.isHeldAgainst(worker, job.name(), rank)
+        || offerDispatcher.hasPendingOffer(worker, rank);
   }
 
   /**
@@ -150,7 +167,7 @@ public final class PlacementQueue {
     if (!claims.hasClaimBefore(rank)) {
       return true;
     }
-    wakeUps.pollChanges();
+    offerDispatcher.pollChanges();
     return claimChecks.admitTask(task, waitingJobs.findJob(job.name()), rank, workLimit);
   }
 
@@ -187,7 +204,7 @@ public final class PlacementQueue {
     claim.refusedJobNames.forEach(this::requestSearch);
     BitSet workerIds = claim.refusedWorkerIds;
     claim.fits.collectUsableWorkers(workerIds);
-    wakeUps.enqueueWorkers(workerIds);
+    offerDispatcher.enqueueWorkers(workerIds);
   }
 
   /**

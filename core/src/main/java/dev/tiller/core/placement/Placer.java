@@ -1,12 +1,23 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.JobQueue;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
-import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.placement.preemption.PreemptionDeferrals;
+import dev.tiller.core.placement.preemption.Preemptions;
+import dev.tiller.core.placement.reservation.ClaimChecks;
+import dev.tiller.core.placement.reservation.Claims;
+import dev.tiller.core.placement.reservation.Holds;
+import dev.tiller.core.placement.reservation.PendingOffers;
+import dev.tiller.core.placement.reservation.PlacementStep;
+import dev.tiller.core.placement.reservation.QueuedPlan;
+import dev.tiller.core.placement.reservation.VacatedWorkers;
+import dev.tiller.core.placement.search.NextSearch;
+import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
@@ -26,7 +37,7 @@ public final class Placer {
   public interface Client {
     /**
      * Starts the job's waiting slots on those of {@code workerIds} that pass every check against
-     * the tip. Returns the slots that still wait, or null if there is none.
+     * the proposed state. Returns the slots that still wait, or null if there is none.
      */
     @Nullable WorkerRequest fillSlots(String jobName, List<Integer> workerIds);
 
@@ -57,7 +68,7 @@ public final class Placer {
     }
   }
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final Client client;
   private final WorkQueue work;
   private final ControllerCounters counters;
@@ -67,20 +78,20 @@ public final class Placer {
   private final Claims claims;
   private final ClaimChecks claimChecks;
   private final PendingOffers offers;
-  private final WakeUps wakeUps;
+  private final CapacityOfferDispatcher offerDispatcher;
   private final VacatedWorkers vacatedWorkers;
   private final PreemptionDeferrals deferrals;
   private final Preemptions preemptions;
-  private final Shortages shortages;
+  private final BlockedPlanHandler blockedPlans;
   private final Rotation smallWork;
 
   public Placer(
-      Tip tip,
+      ProposedState proposed,
       JobQueue jobQueue,
       PlacementQueue queue,
       Client client,
       ControllerCounters counters) {
-    this.tip = tip;
+    this.proposed = proposed;
     this.client = client;
     this.counters = counters;
     work = queue.work;
@@ -88,35 +99,35 @@ public final class Placer {
     waitingJobs = queue.waitingJobs;
     holds = queue.holds;
     claims = queue.claims;
-    wakeUps = queue.wakeUps;
+    offerDispatcher = queue.offerDispatcher;
     vacatedWorkers = queue.vacatedWorkers;
-    preemptions = new Preemptions(tip, holds, waitingJobs, jobQueue::markDirty);
+    preemptions = new Preemptions(proposed, holds, waitingJobs, jobQueue::markDirty);
     claimChecks = queue.claimChecks;
     offers = queue.offers;
-    deferrals = new PreemptionDeferrals(tip, offers);
-    shortages = new Shortages(tip, queue, preemptions, deferrals);
+    deferrals = new PreemptionDeferrals(proposed, offers);
+    blockedPlans = new BlockedPlanHandler(proposed, queue, preemptions, deferrals);
     smallWork =
         new Rotation(
-            () -> wakeUps.applyNextMatch() || wakeUps.assignWorkers(),
+            () -> offerDispatcher.applyNextMatch() || offerDispatcher.assignWorkers(),
             () -> wakeRefusedJob() || searches.startDueSearch(false),
             () -> continuePreemption() || checkNextHold() || recheckShortage());
   }
 
   /** Does one unit of the work that waits in no fair queue. Returns false if there was none. */
   public boolean runUnit() {
-    wakeUps.pollChanges();
+    offerDispatcher.pollChanges();
     return smallWork.runUnit();
   }
 
   /** Returns false if no periodic search is due. */
   public boolean startPeriodicSearch() {
-    wakeUps.pollChanges();
+    offerDispatcher.pollChanges();
     return searches.startDueSearch(true);
   }
 
   /** Reads the changes of workers, which would otherwise accumulate while entries are full. */
   public boolean pollWorkerChanges() {
-    wakeUps.pollChanges();
+    offerDispatcher.pollChanges();
     return true;
   }
 
@@ -125,7 +136,7 @@ public final class Placer {
       case QueuedPlan plan -> applyPlan(plan);
       case PendingOffers.QueuedOffer offer -> makeOffer(offer);
       case Claims.QueuedSurvey survey -> {
-        wakeUps.pollChanges();
+        offerDispatcher.pollChanges();
         claims.runSurveyStep(survey);
       }
     }
@@ -134,7 +145,7 @@ public final class Placer {
 
   /** Checks one unit of the plan's placements, and queues it again for the rest. */
   private void applyPlan(QueuedPlan queued) {
-    wakeUps.pollChanges();
+    offerDispatcher.pollChanges();
     WaitingJob job = queued.job;
     Plan plan = queued.plan;
     int endIndex = findUnitEnd(job, plan.getWorkerIdsList(), queued.appliedCount);
@@ -172,7 +183,7 @@ public final class Placer {
     for (int checkWork = 0; index < indexLimit && checkWork < CHECK_WORK_PER_UNIT; index++) {
       checkWork +=
           Work.estimatePlacement(
-                  job.request.spec(), tip.getState().findWorker(workerIds.get(index)))
+                  job.request.spec(), proposed.getState().findWorker(workerIds.get(index)))
               + claims.estimateCheck(job, workerIds.get(index));
     }
     return index;
@@ -180,11 +191,11 @@ public final class Placer {
 
   /** Returns how many tasks were placed. */
   private int offerWorkers(WaitingJob job, List<Integer> workerIds) {
-    long lastTaskId = tip.getState().getLastTaskId();
+    long lastTaskId = proposed.getState().getLastTaskId();
     WorkerRequest remaining = client.fillSlots(job.name, workerIds);
-    int placedCount = (int) (tip.getState().getLastTaskId() - lastTaskId);
+    int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
     if (remaining != null && placedCount > 0) {
-      job.recordPlacements(tip.getSequence(), workerIds);
+      job.recordPlacements(proposed.getSequence(), workerIds);
     }
     waitingJobs.updateRequest(job.name, remaining);
     return placedCount;
@@ -194,7 +205,7 @@ public final class Placer {
    * Holds the worker for the search of a job that has vacated it and could preempt {@code rival}.
    */
   private void holdVacatedWorker(int workerId, WaitingJob rival) {
-    WorkerState worker = tip.getState().findWorker(workerId);
+    WorkerState worker = proposed.getState().findWorker(workerId);
     long rank =
         worker != null && worker.hasHold()
             ? Math.min(rival.rank, worker.worker().getHold().getRank())
@@ -221,12 +232,12 @@ public final class Placer {
 
   private void recordConflicts(WaitingJob job, List<Integer> workerIds, int placedCount) {
     for (int workerId : workerIds) {
-      WorkerState worker = tip.getState().findWorker(workerId);
+      WorkerState worker = proposed.getState().findWorker(workerId);
       if (placedCount == 0
           || worker == null
           || job.countFits(worker) == 0
-          || !job.acceptsWorker(tip, worker)
-          || wakeUps.hasPendingOffer(worker, job.rank)) {
+          || !job.acceptsWorker(proposed, worker)
+          || offerDispatcher.hasPendingOffer(worker, job.rank)) {
         job.conflictingWorkerIds.add(workerId);
       }
     }
@@ -240,10 +251,10 @@ public final class Placer {
         plan.hasShortage() ? new IntArrayList(job.conflictingWorkerIds) : IntList.of();
     NextSearch next = NextSearch.NOW;
     if (job.hasSearchError) {
-      shortages.recordReason(job, "the search for workers failed: " + plan.getError(), true);
-      next = NextSearch.createRetry(job, tip.getNowNanos());
+      blockedPlans.recordReason(job, "the search for workers failed: " + plan.getError(), true);
+      next = NextSearch.createRetry(job, proposed.getNowNanos());
     } else if (plan.hasShortage()) {
-      next = shortages.blockJob(job, plan);
+      next = blockedPlans.blockJob(job, plan);
     } else if (job.conflictingWorkerIds.size() > MAX_CONFLICT_COUNT) {
       // The planners' snapshots need time to catch up.
       job.conflictingWorkerIds.clear();
@@ -264,7 +275,8 @@ public final class Placer {
       WaitingJob job = recheck.job();
       long startCost = work.readOwnCost();
       job.conflictingWorkerIds.addAll(recheck.conflictingWorkerIds());
-      client.runGuarded(job.name, () -> finishSearch(job, shortages.blockJob(job, recheck.plan())));
+      client.runGuarded(
+          job.name, () -> finishSearch(job, blockedPlans.blockJob(job, recheck.plan())));
       work.chargeJob(job.name, work.readOwnCost() - startCost);
     }
     return recheck != null;
@@ -289,20 +301,20 @@ public final class Placer {
   }
 
   private void makeOffer(PendingOffers.QueuedOffer queued) {
-    WakeUps.Offer offer = wakeUps.findOffer(queued);
+    CapacityOfferDispatcher.Offer offer = offerDispatcher.findOffer(queued);
     if (offer == null) {
       return;
     }
     WaitingJob job = offer.job();
     holdVacatedWorker(offer.worker().id(), job);
-    long lastTaskId = tip.getState().getLastTaskId();
+    long lastTaskId = proposed.getState().getLastTaskId();
     List<Integer> offeredIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
     List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
     client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
-    int placedCount = (int) (tip.getState().getLastTaskId() - lastTaskId);
+    int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
     offers.recordPlacements(offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
     if (placedCount == 0) {
-      wakeUps.declineOffer(offer);
+      offerDispatcher.declineOffer(offer);
     } else if (job.isUnsatisfiable && job.isBlocked() && job.getTaskCount() > 0) {
       job.isUnsatisfiable = false;
       searches.requestSearch(job);

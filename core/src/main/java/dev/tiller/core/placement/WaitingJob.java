@@ -1,6 +1,6 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -10,6 +10,12 @@ import dev.tiller.core.model.Plan;
 import dev.tiller.core.model.RecentPlacements;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.placement.preemption.PreemptionDeferrals;
+import dev.tiller.core.placement.reservation.Claim;
+import dev.tiller.core.placement.reservation.Claims;
+import dev.tiller.core.placement.reservation.VacatedWorkers;
+import dev.tiller.core.placement.search.SearchState;
+import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.Occupancies;
 import dev.tiller.core.planner.Ranks;
@@ -27,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * What the placer knows of a job whose slots wait for workers. A system job always has one, so that
  * a joining worker is offered to it in its turn. A change of what the tasks need makes a new one.
  */
-final class WaitingJob {
+public final class WaitingJob {
   /** Up to this many slots, the controller reads them itself and needs no planner's snapshot. */
   static final int MAX_LISTED_SLOT_COUNT = 256;
 
@@ -42,53 +48,53 @@ final class WaitingJob {
   private static final int HUGE_TASK_COUNT = 16 * BULK_TASK_COUNT;
   private static final int EVALUATION_WORK = 20;
 
-  final String name;
-  final long rank;
-  final WorkerUsage demand;
-  final boolean isSystemJob;
-  final boolean isOnePerWorker;
-  final long createdAtNanos;
+  public final String name;
+  public final long rank;
+  public final WorkerUsage demand;
+  public final boolean isSystemJob;
+  public final boolean isOnePerWorker;
+  public final long createdAtNanos;
 
   /** The workers that the controller has refused since the job was last found to fit nowhere. */
-  final IntSet conflictingWorkerIds = new IntLinkedOpenHashSet(0);
+  public final IntSet conflictingWorkerIds = new IntLinkedOpenHashSet(0);
 
   /** The workers that the job's last search was to leave out, unless it could not. */
   final IntSet failedWorkerIds = new IntLinkedOpenHashSet(0);
 
   /** The {@link VacatedWorkers} that are held for the job until its search has ended. */
-  final IntSet heldVacatedWorkerIds = new IntLinkedOpenHashSet(0);
+  public final IntSet heldVacatedWorkerIds = new IntLinkedOpenHashSet(0);
 
-  WorkerRequest request;
+  public WorkerRequest request;
   int peakTaskCount;
 
   /** Set while the job is in {@link BlockedJobs}. */
-  BlockedJobs.@Nullable Position position;
+  public BlockedJobs.@Nullable Position position;
 
   /** The entry in which it entered that index; 0 once no earlier change can have been missed. */
   long unconfirmedSequence;
 
   /** Written only by {@link Searches}. */
-  SearchState search = SearchState.IDLE;
+  public SearchState search = SearchState.IDLE;
 
   /** Set while the job is in {@link Claims}. */
-  @Nullable Claim claim;
+  public @Nullable Claim claim;
 
   /** A claim has refused one of its tasks at some time. */
-  boolean wasRefused;
+  public boolean wasRefused;
 
   /** The latest search left out the workers that other jobs claim. */
-  boolean excludesClaimedWorkers;
+  public boolean excludesClaimedWorkers;
 
   boolean hasSearchError;
-  boolean usesFaultyWorkers;
-  boolean isUnsatisfiable;
+  public boolean usesFaultyWorkers;
+  public boolean isUnsatisfiable;
 
   /** How many tasks each worker gets in this round of offers, and how many offers remain of it. */
   int offerShare;
 
   int remainingOfferCount;
   long reasonWrittenAtNanos;
-  long reservationAllowedAtNanos;
+  public long reservationAllowedAtNanos;
 
   /** Set while consecutive plans find undecided capacity that may make victims needless. */
   PreemptionDeferrals.@Nullable Deferral deferral;
@@ -118,16 +124,16 @@ final class WaitingJob {
         && spec.getPlacement().equals(other.getPlacement());
   }
 
-  int getTaskCount() {
+  public int getTaskCount() {
     return request.taskCount();
   }
 
-  Placement getPlacement() {
+  public Placement getPlacement() {
     return JobSpecs.getEffectivePlacement(request.spec());
   }
 
   /** Returns whether a search has left tasks without a worker, so that it gets freed capacity. */
-  boolean isBlocked() {
+  public boolean isBlocked() {
     return position != null;
   }
 
@@ -150,32 +156,32 @@ final class WaitingJob {
     };
   }
 
-  boolean isBulk() {
+  public boolean isBulk() {
     return peakTaskCount > BULK_TASK_COUNT;
   }
 
   /** Such jobs share one turn of the bulk work, so that they do not slow down smaller ones. */
-  boolean isHuge() {
+  public boolean isHuge() {
     return peakTaskCount > HUGE_TASK_COUNT;
   }
 
   /** A step of the wall clock cannot shorten it below the time that this leader has seen. */
-  long getWaitedNanos(Tip tip) {
-    long wallNanos = (tip.getWallMillis() * 1000 - Ranks.getWaitingSinceMicros(rank)) * 1000;
-    return Math.max(wallNanos, tip.getNowNanos() - createdAtNanos);
+  public long getWaitedNanos(ProposedState proposed) {
+    long wallNanos = (proposed.getWallMillis() * 1000 - Ranks.getWaitingSinceMicros(rank)) * 1000;
+    return Math.max(wallNanos, proposed.getNowNanos() - createdAtNanos);
   }
 
   /** Tests everything but the worker's free capacity and its attributes. */
-  boolean acceptsWorker(Tip tip, WorkerState worker) {
-    return acceptsWorker(tip.getState(), new WorkerTenants(tip, worker));
+  public boolean acceptsWorker(ProposedState proposed, WorkerState worker) {
+    return acceptsWorker(proposed.getState(), new WorkerTenants(proposed, worker));
   }
 
-  boolean acceptsWorker(ClusterState state, WorkerTenants tenants) {
+  public boolean acceptsWorker(ClusterState state, WorkerTenants tenants) {
     return !Fit.isHeldAgainst(tenants.worker, name, rank)
         && acceptsWorkerIgnoringHold(state, tenants);
   }
 
-  boolean acceptsWorkerIgnoringHold(ClusterState state, WorkerTenants tenants) {
+  public boolean acceptsWorkerIgnoringHold(ClusterState state, WorkerTenants tenants) {
     WorkerState worker = tenants.worker;
     if (isSystemJob && worker.isSlotListed(name, worker.id())) {
       return false;
@@ -205,11 +211,11 @@ final class WaitingJob {
   }
 
   /** Returns how many tasks fit in the worker's free capacity. */
-  int countFits(WorkerState worker) {
+  public int countFits(WorkerState worker) {
     return countFits(Fit.getFreeResources(worker));
   }
 
-  int countFits(WorkerUsage free) {
+  public int countFits(WorkerUsage free) {
     int fitCount = Fit.countFits(free, demand);
     return isOnePerWorker ? Math.min(1, fitCount) : fitCount;
   }
@@ -236,14 +242,14 @@ final class WaitingJob {
    * only attempt of a batch job's only task. Several tasks would be concentrated on the other
    * workers.
    */
-  Evaluation.Builder createEvaluation(Tip tip, IntSet suspectIds) {
+  public Evaluation.Builder createEvaluation(ProposedState proposed, IntSet suspectIds) {
     failedWorkerIds.clear();
     if (!request.failedWorkerIds().isEmpty()) {
       failedWorkerIds.addAll(request.failedWorkerIds());
       failedWorkerIds.addAll(suspectIds);
     }
     Evaluation.Builder evaluation =
-        createEvaluation(tip, name, request.spec(), rank)
+        createEvaluation(proposed, name, request.spec(), rank)
             .setKind(isSystemJob ? Evaluation.Kind.SYSTEM_TASKS : Evaluation.Kind.TASKS)
             .setTaskCount(Math.min(getTaskCount(), MAX_TASKS_PER_EVALUATION))
             .addAllAvoidedWorkerIds(request.avoidedWorkerIds())
@@ -263,9 +269,10 @@ final class WaitingJob {
     return evaluation;
   }
 
-  static Evaluation.Builder createEvaluation(Tip tip, String jobName, JobSpec spec, long rank) {
-    tip.addWork(EVALUATION_WORK);
-    JobState job = tip.getState().findJob(jobName);
+  public static Evaluation.Builder createEvaluation(
+      ProposedState proposed, String jobName, JobSpec spec, long rank) {
+    proposed.addWork(EVALUATION_WORK);
+    JobState job = proposed.getState().findJob(jobName);
     Evaluation.Builder evaluation =
         Evaluation.newBuilder()
             .setJobName(jobName)
@@ -275,7 +282,7 @@ final class WaitingJob {
             .setPlacement(JobSpecs.getEffectivePlacement(spec))
             .setSlotCount((job != null && job.isVisible() ? job.getSpec() : spec).getCount());
     if (job != null && job.slots().size() <= MAX_LISTED_SLOT_COUNT) {
-      tip.addWork(job.slots().size());
+      proposed.addWork(job.slots().size());
       evaluation.setOccupancy(Occupancies.listTasks(job, evaluation.getSlotCount()));
     }
     return evaluation;

@@ -1,7 +1,10 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.placement.reservation.Claims;
+import dev.tiller.core.placement.reservation.Holds;
+import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -15,8 +18,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, updates and removes the {@link WaitingJob} of each job as its request changes. */
-final class WaitingJobs {
-  private final Tip tip;
+public final class WaitingJobs {
+  private final ProposedState proposed;
   private final Searches searches;
   private final BlockedJobs blockedJobs;
   private final Holds holds;
@@ -27,16 +30,21 @@ final class WaitingJobs {
   private final Set<WaitingJob> jobsWithBlockedTasks = new HashSet<>();
   private long lastWaitingSinceMicros;
 
-  WaitingJobs(Tip tip, Searches searches, BlockedJobs blockedJobs, Holds holds, Claims claims) {
-    this.tip = tip;
+  WaitingJobs(
+      ProposedState proposed,
+      Searches searches,
+      BlockedJobs blockedJobs,
+      Holds holds,
+      Claims claims) {
+    this.proposed = proposed;
     this.searches = searches;
     this.claims = claims;
-    this.termStartMillis = tip.getWallMillis();
+    this.termStartMillis = proposed.getWallMillis();
     this.blockedJobs = blockedJobs;
     this.holds = holds;
   }
 
-  @Nullable WaitingJob findJob(String jobName) {
+  public @Nullable WaitingJob findJob(String jobName) {
     return jobsByName.get(jobName);
   }
 
@@ -54,11 +62,11 @@ final class WaitingJobs {
 
   /** Returns whether a blocked job that accepts {@code worker} satisfies {@code predicate}. */
   boolean hasBlockedJob(WorkerState worker, Predicate<WaitingJob> predicate) {
-    tip.addWork(jobsWithBlockedTasks.size() / 4);
-    var tenants = new WorkerTenants(tip, worker);
+    proposed.addWork(jobsWithBlockedTasks.size() / 4);
+    var tenants = new WorkerTenants(proposed, worker);
     return jobsWithBlockedTasks.stream()
-        .anyMatch(
-            job -> predicate.test(job) && job.acceptsWorkerIgnoringHold(tip.getState(), tenants));
+        .anyMatch(job ->
+            predicate.test(job) && job.acceptsWorkerIgnoringHold(proposed.getState(), tenants));
   }
 
   /** Call it when the job's count of tasks has changed, or a plan of it has been applied. */
@@ -79,7 +87,7 @@ final class WaitingJobs {
 
   /** The reconciler may not have visited the slots that have no record yet. */
   private int countWaitingTasks(String jobName, int vacancyCount) {
-    JobState state = tip.getState().findVisibleJob(jobName);
+    JobState state = proposed.getState().findVisibleJob(jobName);
     return state == null
         ? 0
         : Math.max(vacancyCount, state.getSpec().getCount() - state.slots().size());
@@ -118,13 +126,13 @@ final class WaitingJobs {
     if (waiting != null) {
       return Ranks.getWaitingSinceMicros(waiting.rank);
     }
-    return job.job().getWaitingSinceUs() == 0 || job.job().getBlockedReason().isEmpty()
+    return job.record().getWaitingSinceUs() == 0 || job.record().getBlockedReason().isEmpty()
         ? Ranks.NOT_WAITING
-        : job.job().getWaitingSinceUs();
+        : job.record().getWaitingSinceUs();
   }
 
   private long findWaitingSinceMicros(String jobName) {
-    JobState state = tip.getState().findJob(jobName);
+    JobState state = proposed.getState().findJob(jobName);
     return state == null ? Ranks.NOT_WAITING : findWaitingSinceMicros(state);
   }
 
@@ -175,7 +183,8 @@ final class WaitingJobs {
   }
 
   private WaitingJob createJob(WorkerRequest request) {
-    return new WaitingJob(request, assignWaitingSinceMicros(request.jobName()), tip.getNowNanos());
+    return new WaitingJob(
+        request, assignWaitingSinceMicros(request.jobName()), proposed.getNowNanos());
   }
 
   long assignWaitingSinceMicros(String jobName) {
@@ -190,14 +199,14 @@ final class WaitingJobs {
   /** A large job that an earlier leader had not finished placing keeps its turn. */
   private long chooseWaitingSinceMicros(String jobName) {
     if (countWaitingTasks(jobName, 0) > WaitingJob.BULK_TASK_COUNT) {
-      JobState state = Objects.requireNonNull(tip.getState().findJob(jobName));
+      JobState state = Objects.requireNonNull(proposed.getState().findJob(jobName));
       long createdAtMillis = state.getCurrentVersion().getCreatedAtMs();
       if (createdAtMillis < termStartMillis) {
         return createdAtMillis * 1000;
       }
     }
     // Distinct times keep the order of the jobs that arrive in one millisecond.
-    return Math.max(tip.getWallMillis() * 1000, lastWaitingSinceMicros + 1);
+    return Math.max(proposed.getWallMillis() * 1000, lastWaitingSinceMicros + 1);
   }
 
   private void changeRequest(WaitingJob job, WorkerRequest request) {
@@ -223,8 +232,8 @@ final class WaitingJobs {
     if (job.awaitsSearch() || !job.isBlocked() || job.getTaskCount() == 0) {
       return false;
     }
-    JobState state = tip.getState().findJob(job.name);
-    return state != null && state.job().getBlockedReason().isEmpty();
+    JobState state = proposed.getState().findJob(job.name);
+    return state != null && state.record().getBlockedReason().isEmpty();
   }
 
   private void removeJob(WaitingJob job) {

@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The workers that pass one set of constraints, and the blocked jobs that wait for them. A worker
  * that has since changed or left stays a member until an offer of it fails.
  */
-final class WorkerClass {
+public final class WorkerClass {
   final long id;
-  final Placement placement;
+  public final Placement placement;
   final FitTree<WaitingJob> jobs = new FitTree<>();
 
   /** The members of a narrow class; empty for a broad one. */
-  final IntSet listedWorkerIds = new IntOpenHashSet(0);
+  public final IntSet listedWorkerIds = new IntOpenHashSet(0);
 
   /** The members of a broad class. */
-  @Nullable BitSet workerBits;
+  public @Nullable BitSet workerBits;
 
   /** A broad class's position among the others. */
   FitTree.@Nullable Node<WorkerClass> node;
@@ -29,11 +29,11 @@ final class WorkerClass {
     this.placement = placement;
   }
 
-  boolean containsWorker(int workerId) {
+  public boolean containsWorker(int workerId) {
     return workerBits == null ? listedWorkerIds.contains(workerId) : workerBits.get(workerId);
   }
 
-  int countWorkers() {
+  public int countWorkers() {
     return workerBits == null ? listedWorkerIds.size() : workerBits.cardinality();
   }
 }

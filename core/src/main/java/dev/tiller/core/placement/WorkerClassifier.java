@@ -1,7 +1,8 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Placement;
+import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.planner.ClassMatcher;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -29,7 +30,7 @@ final class WorkerClassifier {
 
   record Match(int workerId, LongList classIds) {}
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final PlannerPool pool;
 
   /** Used only in the pool's tasks. */
@@ -44,8 +45,8 @@ final class WorkerClassifier {
   private boolean hasTimedOut;
   private long sentNanos;
 
-  WorkerClassifier(Tip tip, PlannerPool pool) {
-    this.tip = tip;
+  WorkerClassifier(ProposedState proposed, PlannerPool pool) {
+    this.proposed = proposed;
     this.pool = pool;
   }
 
@@ -76,7 +77,7 @@ final class WorkerClassifier {
   /** Returns, once for a batch that is overdue, the workers that no longer await their match. */
   BitSet pollTimedOutWorkers() {
     var workerIds = new BitSet(0);
-    if (isMatching && !hasTimedOut && tip.getNowNanos() - sentNanos > TIMEOUT_NANOS) {
+    if (isMatching && !hasTimedOut && proposed.getNowNanos() - sentNanos > TIMEOUT_NANOS) {
       hasTimedOut = true;
       sentWorkerIds.forEach(workerIds::set);
       unsentWorkerIds.forEach(workerIds::set);
@@ -102,7 +103,7 @@ final class WorkerClassifier {
     }
     List<WorkerState> workers = new ArrayList<>();
     while (workers.size() < BATCH_SIZE && !unsentWorkerIds.isEmpty()) {
-      WorkerState worker = tip.getState().findWorker(unsentWorkerIds.removeFirstInt());
+      WorkerState worker = proposed.getState().findWorker(unsentWorkerIds.removeFirstInt());
       if (worker != null) {
         workers.add(worker);
         sentWorkerIds.add(worker.id());
@@ -113,7 +114,7 @@ final class WorkerClassifier {
     addedClasses = new LinkedHashMap<>();
     removedClassIds = new LongArrayList();
     isMatching = true;
-    sentNanos = tip.getNowNanos();
+    sentNanos = proposed.getNowNanos();
     pool.runLocally(
         () -> {
           removedIds.forEach(matcher::removeClass);

@@ -1,25 +1,25 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.state.WorkerState;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs and ports on one worker, listed at most once however many blocked jobs ask. */
-final class WorkerTenants {
-  final WorkerState worker;
-  private final Tip tip;
+public final class WorkerTenants {
+  public final WorkerState worker;
+  private final ProposedState proposed;
   private @Nullable Set<String> jobNames;
 
-  WorkerTenants(Tip tip, WorkerState worker) {
-    this.tip = tip;
+  public WorkerTenants(ProposedState proposed, WorkerState worker) {
+    this.proposed = proposed;
     this.worker = worker;
   }
 
   boolean containsJob(String jobName) {
     if (jobNames == null) {
-      tip.addWork(worker.getSlotCount());
+      proposed.addWork(worker.getSlotCount());
       Set<String> names = HashSet.newHashSet(worker.getSlotCount());
       worker.forEachChangedTask(null, (_, name, _, _) -> names.add(name));
       jobNames = names;

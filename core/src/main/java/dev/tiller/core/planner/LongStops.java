@@ -62,7 +62,7 @@ public final class LongStops {
   /** A purged job keeps its priority. */
   public static int getPriority(ClusterState state, AssignedSlot assigned) {
     JobState job = state.findJob(assigned.jobName());
-    JobVersion version = job == null ? null : job.findVersion(job.job().getVersion());
+    JobVersion version = job == null ? null : job.findVersion(job.record().getVersion());
     return version == null ? Integer.MIN_VALUE : version.getSpec().getPriority();
   }
 

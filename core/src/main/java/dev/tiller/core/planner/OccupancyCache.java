@@ -1,8 +1,8 @@
 package dev.tiller.core.planner;
 
 import dev.tiller.core.model.Slot;
-import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.collections.IntTrie;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;

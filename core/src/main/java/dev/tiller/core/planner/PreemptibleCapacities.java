@@ -64,7 +64,7 @@ public final class PreemptibleCapacities {
   /** Returns the priority of the job's tasks as victims. */
   public static int getVictimPriority(ClusterState state, String jobName) {
     JobState job = state.findVisibleJob(jobName);
-    return job == null || !job.job().getQuarantineReason().isEmpty()
+    return job == null || !job.record().getQuarantineReason().isEmpty()
         ? NOT_PREEMPTIBLE
         : job.getSpec().getPriority();
   }

@@ -45,7 +45,7 @@ public final class WorkLimit {
   }
 
   /** Does nothing on a thread without a limit. */
-  static void chargeWork(long amount, String inputKind, String input) {
+  public static void chargeWork(long amount, String inputKind, String input) {
     if (!CURRENT.isBound()) {
       return;
     }
@@ -63,7 +63,7 @@ public final class WorkLimit {
    * Charges for a cached result once in each limit, whether or not the cache has it. So the outcome
    * is the same on every server.
    */
-  static void chargeOnce(Object cacheKey, long amount, String inputKind, String input) {
+  public static void chargeOnce(Object cacheKey, long amount, String inputKind, String input) {
     if (CURRENT.isBound() && CURRENT.get().chargedKeys.add(cacheKey)) {
       chargeWork(amount, inputKind, input);
     }

@@ -90,20 +90,20 @@ public record AuditLog(
     }
   }
 
-  long getDigest() {
+  public long getDigest() {
     return chunkDigest + openDigest;
   }
 
   /** Computes {@link #getDigest} from the records. */
-  long computeDigest() {
+  public long computeDigest() {
     return chunks.stream().mapToLong(AuditLog::hashRecord).sum() + computeOpenDigest();
   }
 
-  long computeOpenDigest() {
+  public long computeOpenDigest() {
     return openRecords.stream().mapToLong(AuditLog::hashRecord).sum();
   }
 
-  AuditLog applyWrite(AuditWrite write) {
+  public AuditLog applyWrite(AuditWrite write) {
     AuditLog log = this;
     if (write.hasSealedChunk()) {
       AuditChunk sealed = write.getSealedChunk();

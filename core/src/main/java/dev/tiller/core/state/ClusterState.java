@@ -15,6 +15,9 @@ import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Token;
+import dev.tiller.core.state.apply.PendingHashes;
+import dev.tiller.core.state.collections.HashTrie;
+import dev.tiller.core.state.collections.IntTrie;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -31,39 +34,40 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   public static final ClusterState EMPTY = new ClusterState();
 
-  ChainHead head = ChainHead.getDefaultInstance();
-  long digest;
-  long lastTaskId;
-  ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
-  HashTrie<String, JobState> jobs = HashTrie.createEmpty(JobState::name, ClusterState::hashName);
+  public ChainHead head = ChainHead.getDefaultInstance();
+  public long digest;
+  public long lastTaskId;
+  public ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
+  public HashTrie<String, JobState> jobs =
+      HashTrie.createEmpty(JobState::name, ClusterState::hashName);
   // The job of the latest write, which the rest of its step looks up several times.
   private @Nullable JobState writtenJob;
-  JobLinks jobLinks = JobLinks.EMPTY;
-  ContentStore contents = ContentStore.EMPTY;
+  public JobLinks jobLinks = JobLinks.EMPTY;
+  public ContentStore contents = ContentStore.EMPTY;
   // Derived; see StateBudget.
-  long recordChargeBytes;
-  long slotGrowthBytes;
-  long systemSlotChargeBytes;
-  IMap<String, NamespaceCharge> namespaceCharges = Map.empty();
-  IntTrie<WorkerState> workers = IntTrie.empty();
+  public long recordChargeBytes;
+  public long slotGrowthBytes;
+  public long systemSlotChargeBytes;
+  public IMap<String, NamespaceCharge> namespaceCharges = Map.empty();
+  public IntTrie<WorkerState> workers = IntTrie.empty();
   // Replaced whenever workers changes, except in the tasks of a worker that is not draining.
   private Object workerRecordsVersion = new Object();
-  IMap<String, Integer> workerIdsByName = Map.empty();
-  IntTrie<Long> renewalSequences = IntTrie.empty();
-  IMap<String, Token> tokens = Map.empty();
-  NamespaceTable namespaces = NamespaceTable.EMPTY;
-  AuditLog auditLog = AuditLog.EMPTY;
-  SecretStore secrets = SecretStore.EMPTY;
-  List<Incident> incidents = List.of();
-  IdempotencyGeneration previousGeneration;
-  IdempotencyGeneration currentGeneration;
+  public IMap<String, Integer> workerIdsByName = Map.empty();
+  public IntTrie<Long> renewalSequences = IntTrie.empty();
+  public IMap<String, Token> tokens = Map.empty();
+  public NamespaceTable namespaces = NamespaceTable.EMPTY;
+  public AuditLog auditLog = AuditLog.EMPTY;
+  public SecretStore secrets = SecretStore.EMPTY;
+  public List<Incident> incidents = List.of();
+  public IdempotencyGeneration previousGeneration;
+  public IdempotencyGeneration currentGeneration;
 
   private ClusterState() {
     previousGeneration = IdempotencyGeneration.createEmpty(0);
     currentGeneration = previousGeneration;
   }
 
-  ClusterState(ClusterState source) {
+  public ClusterState(ClusterState source) {
     head = source.head;
     digest = source.digest;
     lastTaskId = source.lastTaskId;
@@ -323,7 +327,8 @@ public final class ClusterState {
    * @param recordsChanged false if only slots were overwritten, and {@link JobState#hasVolumes} is
    *     the same
    */
-  void replaceJob(@Nullable JobState old, @Nullable JobState updated, boolean recordsChanged) {
+  public void replaceJob(
+      @Nullable JobState old, @Nullable JobState updated, boolean recordsChanged) {
     String name = Objects.requireNonNull(updated == null ? old : updated).name();
     jobs = jobs.with(name, updated);
     writtenJob = updated;
@@ -341,13 +346,13 @@ public final class ClusterState {
     }
   }
 
-  void setWorkers(IntTrie<WorkerState> newWorkers) {
+  public void setWorkers(IntTrie<WorkerState> newWorkers) {
     workers = newWorkers;
     workerRecordsVersion = new Object();
   }
 
   /** Replaces a worker by one that differs only in its tasks, on a private copy of {@code base}. */
-  void replaceTasks(WorkerState worker, ClusterState base) {
+  public void replaceTasks(WorkerState worker, ClusterState base) {
     workers = workers.with(worker.id(), worker, base.workers);
     if (worker.isDraining()) {
       setWorkers(workers);

@@ -6,6 +6,7 @@ import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.state.collections.HashTrie;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,36 +19,36 @@ import java.util.zip.CRC32C;
  * Chunks are not in the digest, because the ids in the versions determine them.
  */
 public final class ContentStore {
-  static final ContentStore EMPTY =
+  public static final ContentStore EMPTY =
       new ContentStore(HashTrie.createEmpty(Chunk::getId, ContentId::low), 0);
 
   /** {@code jobCount} counts jobs and not versions, so that an update touches few chunks. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Chunk(long idHigh, long idLow, byte[] bytes, int checksum, int jobCount) {
-    static Chunk create(Content content, int jobCount) {
+  public record Chunk(long idHigh, long idLow, byte[] bytes, int checksum, int jobCount) {
+    public static Chunk create(Content content, int jobCount) {
       byte[] bytes = content.getData().toByteArray();
       return new Chunk(
           content.getIdHigh(), content.getIdLow(), bytes, computeChecksum(bytes), jobCount);
     }
 
-    ContentId getId() {
+    public ContentId getId() {
       return new ContentId(idHigh, idLow);
     }
 
-    ByteString getData() {
+    public ByteString getData() {
       return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    Chunk addJobs(int count) {
+    public Chunk addJobs(int count) {
       return new Chunk(idHigh, idLow, bytes, checksum, jobCount + count);
     }
 
-    boolean hasValidChecksum() {
+    public boolean hasValidChecksum() {
       return checksum == computeChecksum(bytes);
     }
 
     /** Returns this chunk's term of {@link #sumReferences}. */
-    long sumReferences() {
+    public long sumReferences() {
       return (idHigh ^ idLow) * jobCount;
     }
 
@@ -58,10 +59,10 @@ public final class ContentStore {
     }
   }
 
-  final HashTrie<ContentId, Chunk> chunks;
+  public final HashTrie<ContentId, Chunk> chunks;
   private final long byteCount;
 
-  ContentStore(HashTrie<ContentId, Chunk> chunks, long byteCount) {
+  public ContentStore(HashTrie<ContentId, Chunk> chunks, long byteCount) {
     this.chunks = chunks;
     this.byteCount = byteCount;
   }
@@ -126,7 +127,7 @@ public final class ContentStore {
    *
    * @param supplied includes each chunk of {@code newVersions} that this store lacks
    */
-  ContentStore replaceVersions(
+  public ContentStore replaceVersions(
       List<JobVersion> oldVersions, List<JobVersion> newVersions, List<Content> supplied) {
     Set<ContentId> addedIds = findExclusiveIds(newVersions, oldVersions);
     Set<ContentId> removedIds = findExclusiveIds(oldVersions, newVersions);
@@ -160,7 +161,7 @@ public final class ContentStore {
   }
 
   /** Returns whether the store holds exactly the chunks of {@code jobs}, undamaged. */
-  boolean isIntact(Iterable<JobState> jobs) {
+  public boolean isIntact(Iterable<JobState> jobs) {
     long referenceSum = sumReferences(jobs);
     for (Chunk chunk : chunks) {
       referenceSum -= chunk.sumReferences();
@@ -172,7 +173,7 @@ public final class ContentStore {
   }
 
   /** Returns a sum over the ids that each of {@code jobs} refers to, which needs no table. */
-  static long sumReferences(Iterable<JobState> jobs) {
+  public static long sumReferences(Iterable<JobState> jobs) {
     long referenceSum = 0;
     for (JobState job : jobs) {
       for (ContentId id : findExclusiveIds(job.versions(), List.of())) {

@@ -10,6 +10,7 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Token;
+import dev.tiller.core.state.collections.IntTrie;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -20,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  * These hashes are part of the stored format.
  */
 public final class Digests {
-  static final long JOB_SEED = 1;
-  static final long VERSION_SEED = 2;
-  static final long SLOT_SEED = 3;
-  static final long WORKER_SEED = 4;
-  static final long CLUSTER_SEED = 5;
-  static final long TOKEN_SEED = 6;
+  public static final long JOB_SEED = 1;
+  public static final long VERSION_SEED = 2;
+  public static final long SLOT_SEED = 3;
+  public static final long WORKER_SEED = 4;
+  public static final long CLUSTER_SEED = 5;
+  public static final long TOKEN_SEED = 6;
   static final long INCIDENT_SEED = 7;
   static final long IDEMPOTENCY_SEED = 8;
-  static final long SECRET_SEED = 16;
-  static final long NAMESPACE_SEED = 20;
-  static final long AUDIT_SEED = 21;
+  public static final long SECRET_SEED = 16;
+  public static final long NAMESPACE_SEED = 20;
+  public static final long AUDIT_SEED = 21;
 
   private static final HashFunction HASH_FUNCTION = Hashing.farmHashFingerprint64();
 
@@ -52,19 +53,19 @@ public final class Digests {
     return HashCommon.murmurHash3(HASH_FUNCTION.hashBytes(bytes).asLong() ^ seed);
   }
 
-  static long hashName(String name) {
+  public static long hashName(String name) {
     return HASH_FUNCTION.hashBytes(name.getBytes(StandardCharsets.UTF_8)).asLong();
   }
 
-  static long hashRenewal(int workerId, long sequence) {
+  public static long hashRenewal(int workerId, long sequence) {
     return sequence == 0 ? 0 : HashCommon.murmurHash3(HashCommon.murmurHash3(sequence) + workerId);
   }
 
-  static long hashVersion(long nameHash, JobVersion version) {
+  public static long hashVersion(long nameHash, JobVersion version) {
     return hashRecord(nameHash + VERSION_SEED, clearOffset(version)) + version.getDigestOffset();
   }
 
-  static JobVersion clearOffset(JobVersion version) {
+  public static JobVersion clearOffset(JobVersion version) {
     return version.getDigestOffset() == 0
         ? version
         : version.toBuilder().clearDigestOffset().build();
@@ -72,7 +73,7 @@ public final class Digests {
 
   /** Computes the share of the digest of one job's records. */
   public static long hashJob(JobState job) {
-    return hashDefinition(job.name(), job.job(), job.versions())
+    return hashDefinition(job.name(), job.record(), job.versions())
         + hashSlots(job.name(), job.slots());
   }
 
@@ -85,7 +86,7 @@ public final class Digests {
     return sum;
   }
 
-  static long hashSlots(String name, IntTrie<Slot> slots) {
+  public static long hashSlots(String name, IntTrie<Slot> slots) {
     long nameHash = hashName(name);
     long sum = 0;
     for (Slot slot : slots.toList()) {
@@ -116,7 +117,7 @@ public final class Digests {
     return sum;
   }
 
-  static long hashIncidents(List<Incident> incidents) {
+  public static long hashIncidents(List<Incident> incidents) {
     long sum = 0;
     for (Incident incident : incidents) {
       sum += hashRecord(INCIDENT_SEED, incident);

@@ -2,6 +2,7 @@ package dev.tiller.core.state;
 
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.state.collections.HashTrie;
 
 /**
  * The idempotency records written since {@code firstSequence}, which are dropped together.
@@ -15,7 +16,7 @@ public record IdempotencyGeneration(
     long digest,
     long byteCount) {
 
-  static IdempotencyGeneration createEmpty(long firstSequence) {
+  public static IdempotencyGeneration createEmpty(long firstSequence) {
     return new IdempotencyGeneration(
         firstSequence,
         HashTrie.createEmpty(IdempotencyRecord::getKey, key -> key.getLow() ^ key.getHigh()),
@@ -28,7 +29,7 @@ public record IdempotencyGeneration(
   }
 
   /** Ends the loading of a generation that began at {@code sequence}. */
-  IdempotencyGeneration freeze(long sequence) {
+  public IdempotencyGeneration freeze(long sequence) {
     return new IdempotencyGeneration(sequence, records.freeze(), digest, byteCount);
   }
 }

@@ -7,7 +7,7 @@ public final class InvariantViolationException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   @FormatMethod
-  InvariantViolationException(String format, Object... arguments) {
+  public InvariantViolationException(String format, Object... arguments) {
     super(format.formatted(arguments));
   }
 }

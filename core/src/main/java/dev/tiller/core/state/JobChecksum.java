@@ -1,5 +1,7 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.state.apply.PendingHashes;
+
 /**
  * One job's share of the digest, against which a read verifies the records that it returns. It is
  * derived. A write leaves its values to {@link PendingHashes#computeSum}, which runs before the
@@ -7,16 +9,16 @@ package dev.tiller.core.state;
  */
 public final class JobChecksum {
   /** The sum of the hashes of the job's record and versions. */
-  long definitionSum;
+  public long definitionSum;
 
-  long slotSum;
+  public long slotSum;
 
-  JobChecksum(long definitionSum, long slotSum) {
+  public JobChecksum(long definitionSum, long slotSum) {
     this.definitionSum = definitionSum;
     this.slotSum = slotSum;
   }
 
-  long getTotal() {
+  public long getTotal() {
     return definitionSum + slotSum;
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the jobs that refer to a name, without a scan. Derived and immutable. */
 public final class JobLinks {
-  static final JobLinks EMPTY = new JobLinks(Map.empty());
+  public static final JobLinks EMPTY = new JobLinks(Map.empty());
 
   /** How one job refers to another. */
   public enum Relation {
@@ -46,12 +46,12 @@ public final class JobLinks {
     return namesByLink.get(link, Set.empty());
   }
 
-  boolean hasSameLinks(JobLinks other) {
+  public boolean hasSameLinks(JobLinks other) {
     return namesByLink.equals(other.namesByLink);
   }
 
   /** Returns the links after {@code old} became {@code updated}. Null is an absent job. */
-  JobLinks replaceJob(String name, @Nullable JobState old, @Nullable JobState updated) {
+  public JobLinks replaceJob(String name, @Nullable JobState old, @Nullable JobState updated) {
     List<Link> oldLinks = old == null ? List.of() : getLinks(old);
     List<Link> newLinks = updated == null ? List.of() : getLinks(updated);
     JobLinks links = replaceLinks(name, oldLinks, newLinks);
@@ -93,8 +93,8 @@ public final class JobLinks {
   }
 
   /** Returns whether {@code job} is purged, and still has a live task. */
-  static boolean isBeingPurged(JobState job) {
-    return job.job().getPurged() && job.getSummary().getLiveSlotCount() > 0;
+  public static boolean isBeingPurged(JobState job) {
+    return job.record().getPurged() && job.getSummary().getLiveSlotCount() > 0;
   }
 
   private static List<Link> getLinks(JobState job) {
@@ -104,19 +104,19 @@ public final class JobLinks {
           ? List.of()
           : List.of(new Link(Relation.UNFINISHED_CHILD.name(), parentName));
     }
-    if (job.getSpec().getDependsOnCount() + job.job().getAwaitedChildrenCount() == 0
+    if (job.getSpec().getDependsOnCount() + job.record().getAwaitedChildrenCount() == 0
         && JobSpecs.findTemplateName(job.name()) == null) {
       return List.of();
     }
     List<Link> links = new ArrayList<>(0);
-    boolean unfinished = job.job().getFinishedAtMs() == 0;
+    boolean unfinished = job.record().getFinishedAtMs() == 0;
     List<String> dependencyNames = job.getSpec().getDependsOnList();
     addLinks(links, Relation.DEPENDENT, dependencyNames);
     if (JobSpecs.isTemplate(job.getSpec())) {
       addLinks(links, Relation.WAITER, dependencyNames);
-    } else if (unfinished && !job.job().getStopped() && !job.job().getDependenciesMet()) {
+    } else if (unfinished && !job.record().getStopped() && !job.record().getDependenciesMet()) {
       addLinks(links, Relation.WAITER, dependencyNames);
-      addLinks(links, Relation.WAITER, job.job().getAwaitedChildrenList());
+      addLinks(links, Relation.WAITER, job.record().getAwaitedChildrenList());
     }
     String templateName = unfinished ? JobSpecs.findTemplateName(job.name()) : null;
     if (templateName != null) {

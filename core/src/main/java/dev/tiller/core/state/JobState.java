@@ -4,6 +4,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every record that is stored under one job name.
  *
- * @param job the default instance if the record is missing, which is damage
+ * @param record the default instance if the record is missing, which is damage
  * @param versions oldest first
  * @param storedSummary derived; null if it is missing
  */
 public record JobState(
     String name,
-    Job job,
+    Job record,
     List<JobVersion> versions,
     IntTrie<Slot> slots,
     @Nullable JobSummary storedSummary,
@@ -29,19 +30,19 @@ public record JobState(
    */
   public JobState(
       String name,
-      Job job,
+      Job record,
       List<JobVersion> versions,
       IntTrie<Slot> slots,
       @Nullable JobSummary storedSummary) {
     this(
         name,
-        job,
+        record,
         versions,
         slots,
         storedSummary,
         VolumeIndex.indexSlots(slots),
         new JobChecksum(
-            Digests.hashDefinition(name, job, versions), Digests.hashSlots(name, slots)));
+            Digests.hashDefinition(name, record, versions), Digests.hashSlots(name, slots)));
   }
 
   public static JobState createEmpty(String name) {
@@ -51,7 +52,7 @@ public record JobState(
 
   /** Returns whether the job exists for users. If it does, {@link #getSpec} succeeds. */
   public boolean isVisible() {
-    return !job.getPurged() && findVersion(job.getVersion()) != null;
+    return !record.getPurged() && findVersion(record.getVersion()) != null;
   }
 
   public boolean hasVolumes() {
@@ -59,7 +60,7 @@ public record JobState(
   }
 
   public JobVersion getCurrentVersion() {
-    return Objects.requireNonNull(findVersion(job.getVersion()), name);
+    return Objects.requireNonNull(findVersion(record.getVersion()), name);
   }
 
   /** Returns the packed spec; see {@link ClusterState#unpackSpec}. */
@@ -98,9 +99,9 @@ public record JobState(
 
   /** Returns the stable version, or without one the fallback version of an unpromoted rollout. */
   public @Nullable JobVersion findStableOrFallbackVersion() {
-    JobVersion stable = findVersion(job.getStableVersion());
-    long fallbackRevision = job.getRollout().getFallbackRevision();
-    return stable != null || fallbackRevision == 0 || job.getRollout().getPromoted()
+    JobVersion stable = findVersion(record.getStableVersion());
+    long fallbackRevision = record.getRollout().getFallbackRevision();
+    return stable != null || fallbackRevision == 0 || record.getRollout().getPromoted()
         ? stable
         : findRevision(fallbackRevision);
   }
@@ -110,12 +111,12 @@ public record JobState(
   }
 
   public JobState withSummary(@Nullable JobSummary summary) {
-    return new JobState(name, job, versions, slots, summary, volumes, checksum);
+    return new JobState(name, record, versions, slots, summary, volumes, checksum);
   }
 
   /** Returns whether the record and the versions are as written. Only for a committed state. */
   public boolean hasIntactDefinition() {
-    return Digests.hashDefinition(name, job, versions) == checksum.definitionSum;
+    return Digests.hashDefinition(name, record, versions) == checksum.definitionSum;
   }
 
   /** Like {@link #hasIntactDefinition}, for the slots. */

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.state.collections.IntTrie;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public record JobSummary(
     return pendingCount + runningCount + stoppingCount;
   }
 
-  JobSummary replaceSlot(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
+  public JobSummary replaceSlot(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
     JobSummary removed = classifySlot(oldSlot);
     JobSummary added = classifySlot(newSlot);
     WorkerUsage freed = WorkerUsage.ofSlot(oldSlot);

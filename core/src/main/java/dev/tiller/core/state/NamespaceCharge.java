@@ -6,6 +6,6 @@ package dev.tiller.core.state;
  *
  * @param bytesPerWorker for the slots of system jobs
  */
-record NamespaceCharge(long bytes, long bytesPerWorker) {
+public record NamespaceCharge(long bytes, long bytesPerWorker) {
   static final NamespaceCharge NONE = new NamespaceCharge(0, 0);
 }

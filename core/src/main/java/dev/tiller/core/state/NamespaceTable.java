@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of namespaces, and their derived usage. Immutable. */
 public final class NamespaceTable {
-  static final NamespaceTable EMPTY = new NamespaceTable(Map.empty(), Map.empty(), Map.empty());
+  public static final NamespaceTable EMPTY =
+      new NamespaceTable(Map.empty(), Map.empty(), Map.empty());
 
   private static final Namespace UNLIMITED_DEFAULT =
       Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
 
-  final IMap<String, Namespace> records;
+  public final IMap<String, Namespace> records;
   private final IMap<String, NamespaceUsage> usages;
   // Only the jobs that have an excess.
   private final IMap<String, ExcessUsage> excessesByJob;
@@ -69,7 +70,7 @@ public final class NamespaceTable {
     Namespace namespace = findNamespace(Namespaces.getNamespace(job.name()));
     // A run id is the sum of the sequence and the last task id, and neither decreases.
     return namespace != null
-        && job.job().getRunId() < namespace.getCreationId() + namespace.getPrecedingTaskId();
+        && job.record().getRunId() < namespace.getCreationId() + namespace.getPrecedingTaskId();
   }
 
   public long getRecordCount() {
@@ -85,7 +86,7 @@ public final class NamespaceTable {
     return usages.get(name, NamespaceUsage.EMPTY);
   }
 
-  NamespaceTable withRecord(String name, @Nullable Namespace record) {
+  public NamespaceTable withRecord(String name, @Nullable Namespace record) {
     return new NamespaceTable(
         record == null ? records.remove(name) : records.put(name, record), usages, excessesByJob);
   }
@@ -97,7 +98,8 @@ public final class NamespaceTable {
         excessesByJob);
   }
 
-  NamespaceTable replaceJob(String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {
+  public NamespaceTable replaceJob(
+      String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {
     ExcessUsage oldExcess = excessesByJob.get(jobName, ExcessUsage.NONE);
     ExcessUsage excess = oldExcess.update(oldJob, newJob);
     NamespaceTable table = excess.equals(oldExcess) ? this : withExcess(jobName, excess);
@@ -119,7 +121,7 @@ public final class NamespaceTable {
             : excessesByJob.put(jobName, excess));
   }
 
-  NamespaceTable recountUsages(Iterable<JobState> jobs) {
+  public NamespaceTable recountUsages(Iterable<JobState> jobs) {
     NamespaceTable table = new NamespaceTable(records, Map.empty(), Map.empty());
     for (JobState job : jobs) {
       table = table.replaceJob(job.name(), null, job);
@@ -128,7 +130,7 @@ public final class NamespaceTable {
   }
 
   /** Returns the namespaces whose usage differs from that in {@code other}. */
-  List<String> listDifferentUsages(NamespaceTable other) {
+  public List<String> listDifferentUsages(NamespaceTable other) {
     return Streams.concat(usages.keys().stream(), other.usages.keys().stream())
         .filter(name -> !getUsage(name).equals(other.getUsage(name)))
         .distinct()

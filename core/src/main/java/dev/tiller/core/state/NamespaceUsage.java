@@ -75,7 +75,7 @@ public record NamespaceUsage(
   }
 
   private static boolean hasStableRevision(JobState job) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
     return stable != null && stable.getRevision() == job.getCurrentVersion().getRevision();
   }
 
@@ -83,7 +83,7 @@ public record NamespaceUsage(
     if (!job.isVisible()) {
       return EMPTY;
     }
-    Job record = job.job();
+    Job record = job.record();
     JobSpec spec = job.getSpec();
     if (record.getStopped() || record.getFinishedAtMs() != 0 || JobSpecs.isTemplate(spec)) {
       return IDLE_JOB;
@@ -131,7 +131,7 @@ public record NamespaceUsage(
   /** Until a system job is promoted, each slot of the service that it was may restart anywhere. */
   private static NamespaceUsage addFormerService(JobState job, NamespaceUsage usage) {
     JobVersion stable =
-        job.job().getRollout().getPromoted() ? null : job.findStableOrFallbackVersion();
+        job.record().getRollout().getPromoted() ? null : job.findStableOrFallbackVersion();
     if (stable == null || stable.getSpec().getType() != JobType.SERVICE) {
       return usage;
     }

@@ -65,16 +65,16 @@ public final class SecretStore implements Iterable<Secret> {
   }
 
   /** Returns the share of the digest, as maintained by apply. */
-  long getDigest() {
+  public long getDigest() {
     return digest;
   }
 
-  long getChargeBytes() {
+  public long getChargeBytes() {
     return chargeBytes;
   }
 
   /** Computes the share of the digest from the records. */
-  long computeDigest() {
+  public long computeDigest() {
     long sum = 0;
     for (Secret secret : this) {
       sum += hashSecret(secret);
@@ -86,11 +86,11 @@ public final class SecretStore implements Iterable<Secret> {
     return Digests.hashRecord(Digests.SECRET_SEED, secret);
   }
 
-  static long chargeSecret(@Nullable Secret secret) {
+  public static long chargeSecret(@Nullable Secret secret) {
     return secret == null ? 0 : RECORD_BYTES + secret.getSerializedSize();
   }
 
-  SecretStore replaceSecret(String name, @Nullable Secret secret) {
+  public SecretStore replaceSecret(String name, @Nullable Secret secret) {
     Secret old = findSecret(name);
     String namespace = Namespaces.getNamespace(name);
     IMap<String, Secret> secrets =

@@ -32,7 +32,7 @@ public final class SlotVolumes {
   }
 
   public static VolumeManifest createManifest(ClusterState state, JobState job, Slot slot) {
-    JobVersion version = job.findVersion(job.job().getVersion());
+    JobVersion version = job.findVersion(job.record().getVersion());
     return VolumeManifest.newBuilder()
         .setId(slot.getVolume().getId())
         .setJobName(job.name())
@@ -114,7 +114,7 @@ public final class SlotVolumes {
     if (job == null) {
       return false;
     }
-    Job record = job.job();
+    Job record = job.record();
     boolean isHeld =
         !record.getRollout().getPromoted()
             || record.getRollout().getStatus() == Rollout.Status.FAILED;

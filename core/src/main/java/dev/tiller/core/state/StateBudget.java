@@ -153,7 +153,7 @@ public final class StateBudget {
   }
 
   /** Replaces the charge for what a slot holds beyond that of its job's admission. */
-  static void chargeSlot(ClusterState state, @Nullable Slot old, @Nullable Slot updated) {
+  public static void chargeSlot(ClusterState state, @Nullable Slot old, @Nullable Slot updated) {
     state.slotGrowthBytes += computeSlotGrowth(updated) - computeSlotGrowth(old);
   }
 
@@ -168,7 +168,7 @@ public final class StateBudget {
   }
 
   /** Replaces the charge for the record and slots of the job {@code name}. */
-  static void chargeJob(
+  public static void chargeJob(
       ClusterState state, String name, @Nullable JobState old, @Nullable JobState updated) {
     NamespaceCharge removed = computeJobCharge(old);
     NamespaceCharge added = computeJobCharge(updated);
@@ -180,7 +180,7 @@ public final class StateBudget {
   }
 
   /** {@code addedSpecBytes} is the change of {@link #chargeSpec} over the job's versions. */
-  static void chargeVersions(
+  public static void chargeVersions(
       ClusterState state,
       String name,
       long addedSpecBytes,
@@ -204,7 +204,7 @@ public final class StateBudget {
   }
 
   /** {@code qualifiedName} is that of a job or a secret. */
-  static void chargeNamespace(
+  public static void chargeNamespace(
       ClusterState state, String qualifiedName, long addedBytes, long addedBytesPerWorker) {
     if (addedBytes == 0 && addedBytesPerWorker == 0) {
       return;
@@ -223,7 +223,7 @@ public final class StateBudget {
     if (job == null) {
       return NamespaceCharge.NONE;
     }
-    Job record = job.job();
+    Job record = job.record();
     JobSpec spec = job.isVisible() ? job.getSpec() : JobSpec.getDefaultInstance();
     // A finished job keeps its charge: a scale-down, which is never refused, can resume it.
     boolean active = !record.getStopped() && !JobSpecs.isTemplate(spec);
@@ -246,13 +246,13 @@ public final class StateBudget {
 
   /** An automatic revert cannot be refused, so the job is charged for it while it may happen. */
   private static @Nullable JobVersion findRevertVersion(JobState job, JobSpec spec) {
-    Rollout.Status status = job.job().getRollout().getStatus();
+    Rollout.Status status = job.record().getRollout().getStatus();
     if (!spec.getUpdate().getAutoRevert()
         || status == Rollout.Status.SUCCEEDED
         || status == Rollout.Status.FAILED) {
       return null;
     }
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
     return stable == null || stable.getRevision() == job.getCurrentVersion().getRevision()
         ? null
         : stable;
@@ -290,7 +290,7 @@ public final class StateBudget {
   }
 
   /** A string takes up to two bytes of heap for each serialized one. */
-  static long chargeSpec(JobSpec spec) {
+  public static long chargeSpec(JobSpec spec) {
     TaskTemplate task = spec.getTask();
     long elementCount =
         task.getCommandCount()
@@ -319,7 +319,7 @@ public final class StateBudget {
   }
 
   /** A gateway holds a second copy of the attributes. */
-  static long chargeWorker(@Nullable Worker worker) {
+  public static long chargeWorker(@Nullable Worker worker) {
     return worker == null
         ? 0
         : WORKER_BYTES

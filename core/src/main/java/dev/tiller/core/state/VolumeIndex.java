@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.state.collections.IntTrie;
 import io.lacuna.bifurcan.IntSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,7 +19,7 @@ public final class VolumeIndex {
     this.keys = keys;
   }
 
-  static VolumeIndex indexSlots(IntTrie<Slot> slots) {
+  public static VolumeIndex indexSlots(IntTrie<Slot> slots) {
     VolumeIndex index = EMPTY;
     for (Slot slot : slots.toList()) {
       index = index.replaceSlot(null, slot);
@@ -26,7 +27,7 @@ public final class VolumeIndex {
     return index;
   }
 
-  VolumeIndex replaceSlot(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
+  public VolumeIndex replaceSlot(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
     long oldKey = createKey(oldSlot);
     long newKey = createKey(newSlot);
     if (oldKey == newKey) {

@@ -6,6 +6,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.state.apply.ReportPrefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -131,7 +132,7 @@ public final class WorkerState {
         worker, null, TaskIndex.EMPTY, UsedPorts.NONE, 0, sequence, WorkerUsage.NONE);
   }
 
-  static WorkerState create(Worker worker, List<AssignedSlot> assignedSlots, long sequence) {
+  public static WorkerState create(Worker worker, List<AssignedSlot> assignedSlots, long sequence) {
     WorkerState idle = createIdle(worker, sequence);
     List<TaskIndex.Entry> entries = new ArrayList<>(assignedSlots.size());
     for (AssignedSlot assigned : assignedSlots) {
@@ -293,11 +294,11 @@ public final class WorkerState {
   }
 
   /** For {@link ReportPrefetcher}, like {@link #loadArrayElements}. The result has no meaning. */
-  int loadArrayHeaders() {
+  public int loadArrayHeaders() {
     return ports.length + (tasks instanceof TaskIndex.Leaf leaf ? leaf.loadArrayHeaders() : 0);
   }
 
-  long loadArrayElements() {
+  public long loadArrayElements() {
     return tasks instanceof TaskIndex.Leaf leaf ? leaf.loadArrayElements() : 0;
   }
 
@@ -331,7 +332,7 @@ public final class WorkerState {
    *
    * @param checked an earlier state of this worker that passed, or null to read every slot
    */
-  boolean isUsageCurrent(@Nullable WorkerState checked) {
+  public boolean isUsageCurrent(@Nullable WorkerState checked) {
     WorkerUsage[] expected = {checked == null ? WorkerUsage.NONE : checked.usage()};
     int[] expectedCount = {checked == null ? 0 : checked.slotCount};
     forEachChangedTask(
@@ -352,7 +353,7 @@ public final class WorkerState {
         && (checked != null || Arrays.equals(ports, UsedPorts.collectPorts(slots(), id)));
   }
 
-  WorkerState rebuildUsage() {
+  public WorkerState rebuildUsage() {
     return create(worker, slots(), assignmentVersion);
   }
 
@@ -365,7 +366,7 @@ public final class WorkerState {
     return new WorkerState(worker, this, tasks, ports, slotCount, assignmentVersion, newUsage);
   }
 
-  WorkerState withWorker(Worker newWorker, long sequence) {
+  public WorkerState withWorker(Worker newWorker, long sequence) {
     return new WorkerState(newWorker, null, tasks, ports, slotCount, sequence, usage());
   }
 

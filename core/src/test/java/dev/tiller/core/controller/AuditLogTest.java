@@ -8,7 +8,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.state.AuditLog;
-import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -100,7 +100,7 @@ class AuditLogTest {
                       .setAction("put_job")
                       .setSubject("job-" + changeCount))
               .build();
-      fixture.controller.decideCommand(command, 1, fixture.tip.getSequence());
+      fixture.controller.decideCommand(command, 1, fixture.proposed.getSequence());
     }
     fixture.runUntilSettled();
   }

@@ -148,7 +148,7 @@ class AutomaticRevertTest {
     fleet.scaleJob(NAME, 5);
     fleet.scaleJob(NAME, 5);
 
-    assertThat(job.getJob().job().getVersion()).isEqualTo(3);
+    assertThat(job.getJob().record().getVersion()).isEqualTo(3);
     assertThat(failRollout().getCount()).isEqualTo(5);
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -10,7 +11,6 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,7 @@ class AvailabilityTest {
   }
 
   private Rollout getRollout() {
-    return fixture.getJob("job").job().getRollout();
+    return fixture.getJob("job").record().getRollout();
   }
 
   private String explainRollout() {
@@ -237,7 +237,7 @@ class AvailabilityTest {
     }
 
     assertFinishesWithHealthyCount(3);
-    assertThat(fixture.getJob("job").job().getStableVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("job").record().getStableVersion()).isEqualTo(2);
     fleet.renewWorker(3);
     assertThat(fleet.getTask("job", 3).getJobVersion()).isEqualTo(2);
   }
@@ -275,12 +275,12 @@ class AvailabilityTest {
     spec.setType(JobType.SYSTEM).setCount(0).getPlacementBuilder().setDatacenters(0, "dc2");
     fleet.runJob(spec);
     assertThat(getRollout().getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
-    assertThat(fixture.getJob("job").job().getStableVersion()).isZero();
+    assertThat(fixture.getJob("job").record().getStableVersion()).isZero();
 
     fleet.addWorkers(1, 1000, "dc2");
     assertThat(getRollout().getStatus()).isEqualTo(Rollout.Status.RUNNING);
     fleet.reportUntilSettled();
-    assertThat(fixture.getJob("job").job().getStableVersion()).isEqualTo(1);
+    assertThat(fixture.getJob("job").record().getStableVersion()).isEqualTo(1);
   }
 
   @Test
@@ -290,7 +290,7 @@ class AvailabilityTest {
     spec.setCount(0);
     updateJob();
     fleet.reportUntilSettled();
-    assertThat(fixture.getJob("job").job().getStableVersion()).isEqualTo(1);
+    assertThat(fixture.getJob("job").record().getStableVersion()).isEqualTo(1);
 
     fleet.scaleJob("job", 1);
     for (int failureCount = 0; failureCount < 3; failureCount++) {

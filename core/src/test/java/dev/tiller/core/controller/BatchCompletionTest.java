@@ -43,7 +43,7 @@ class BatchCompletionTest {
     startJob();
     fleet.reportEnds(List.of(job.getTask(0), job.getTask(1)), StopReason.COMPLETED);
     fleet.reportEnds(List.of(job.getTask(2)), StopReason.OUT_OF_MEMORY);
-    assertThat(job.getJob().job().getFailed()).isTrue();
+    assertThat(job.getJob().record().getFailed()).isTrue();
   }
 
   private void submitMemory(int memoryMib) {
@@ -78,8 +78,8 @@ class BatchCompletionTest {
 
     assertThat(listLiveIndexes()).containsExactly(2);
     fleet.reportEnds(List.of(job.getTask(2)), StopReason.COMPLETED);
-    assertThat(job.getJob().job().getFinishedAtMs()).isPositive();
-    assertThat(job.getJob().job().getFailed()).isFalse();
+    assertThat(job.getJob().record().getFinishedAtMs()).isPositive();
+    assertThat(job.getJob().record().getFailed()).isFalse();
     assertThat(BatchRuns.countEnds(job.getJob())).isEqualTo(new BatchRuns.EndCounts(3, 0, 0));
   }
 
@@ -95,7 +95,7 @@ class BatchCompletionTest {
       fleet.reportEnds(List.of(job.getTask(2)), StopReason.OUT_OF_MEMORY);
     }
 
-    assertThat(job.getJob().job().getEquivalentRevisionsList()).hasSize(1);
+    assertThat(job.getJob().record().getEquivalentRevisionsList()).hasSize(1);
   }
 
   @Test
@@ -159,7 +159,7 @@ class BatchCompletionTest {
 
     fleet.reportEnds(List.of(job.getTask(0)), StopReason.START_FAILED);
     job.runSeconds(5);
-    assertThat(job.getJob().job().getFailed()).isTrue();
+    assertThat(job.getJob().record().getFailed()).isTrue();
   }
 
   @Test
@@ -210,7 +210,7 @@ class BatchCompletionTest {
     job.runSeconds(5);
 
     assertThat(fixture.getState().getLastTaskId()).isEqualTo(1);
-    assertThat(job.getJob().job().getFailed()).isTrue();
+    assertThat(job.getJob().record().getFailed()).isTrue();
     assertThat(BatchRuns.countEnds(job.getJob())).isEqualTo(new BatchRuns.EndCounts(0, 1, 1));
   }
 }

@@ -19,7 +19,7 @@ class BatchIsolationTest {
     // Apply rejects the end of this task, because no attestation comes with it.
     Slot.Builder damaged = fixture.getJob("job").slots().get(0).toBuilder();
     damaged.getTaskBuilder().setStopReason(StopReason.LOST);
-    fixture.tip.commitTransaction(JobWrite.newBuilder().setName("job").addPutSlots(damaged));
+    fixture.proposed.commitTransaction(JobWrite.newBuilder().setName("job").addPutSlots(damaged));
     fixture.runUntilSettled();
     long sequence = fixture.getState().getSequence();
 

@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.FinishedJobs;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.DispatchJob;
@@ -19,7 +20,6 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.reconcile.FinishedJobs;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +71,7 @@ class BatchTest {
     assertThat(fixture.getTasks("job").getFirst().getWorkerId()).isNotEqualTo(firstWorkerId);
     endTask("job", StopReason.FAILED);
 
-    assertThat(fixture.getJob("job").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("job").record().getFailed()).isTrue();
   }
 
   @Test
@@ -101,7 +101,7 @@ class BatchTest {
           List.of(
               Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(createSpec(name, 0, 1))),
               Command.newBuilder().setStopJob(StopJob.newBuilder().setName(name)))) {
-        fixture.controller.decideCommand(command.build(), 1, fixture.tip.getSequence());
+        fixture.controller.decideCommand(command.build(), 1, fixture.proposed.getSequence());
       }
       fixture.runRound();
     }
@@ -154,13 +154,13 @@ class BatchTest {
     assertThat(fixture.putJob(createBatchSpec("first").addDependsOn("third")).getCode())
         .isEqualTo(CommandResult.Code.INVALID);
     fixture.putJob(createBatchSpec("first"));
-    assertThat(fixture.getJob("second").job().getBlockedReason()).contains("first");
+    assertThat(fixture.getJob("second").record().getBlockedReason()).contains("first");
 
     endTask("first", StopReason.COMPLETED);
     assertThat(fixture.getTasks("second")).hasSize(1);
     fixture.stopJob("second", false);
 
-    assertThat(fixture.getJob("third").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("third").record().getFailed()).isTrue();
   }
 
   @Test
@@ -173,7 +173,7 @@ class BatchTest {
     fixture.advanceBy(60_000);
     assertThat(fixture.getState().getJobCount()).isEqualTo(2);
 
-    endTask(fixture.getJob("job").job().getLastChild(), StopReason.COMPLETED);
+    endTask(fixture.getJob("job").record().getLastChild(), StopReason.COMPLETED);
     fixture.advanceBy(3_600_000);
 
     assertThat(fixture.getState().getJobCount()).isEqualTo(3);

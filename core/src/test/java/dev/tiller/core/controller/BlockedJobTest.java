@@ -112,14 +112,14 @@ class BlockedJobTest {
     fleet.runJob(createSpec("damaged", 1, 1000).setShutdownDelayMs(400));
     fleet.scaleJob("damaged", 0);
     fleet.runJob(createSpec("waiting", 1, 1000));
-    fixture.tip.commitTransaction(
+    fixture.proposed.commitTransaction(
         Transaction.newBuilder()
             .setRepair(true)
             .addJobWrites(JobWrite.newBuilder().setName("damaged").addDeletedVersions(2))
             .build());
     fixture.decideCommand(
         Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName("damaged")));
-    assertThat(fixture.getJob("damaged").job().getQuarantineReason()).isNotEmpty();
+    assertThat(fixture.getJob("damaged").record().getQuarantineReason()).isNotEmpty();
     if (changesLeader) {
       fixture.changeLeader();
     }

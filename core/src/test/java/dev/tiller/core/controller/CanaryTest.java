@@ -604,7 +604,7 @@ class CanaryTest {
     job.runSeconds(10);
 
     assertThat(job.listCommands()).containsExactly("v2");
-    assertThat(job.getJob().job().getBlockedReason()).isEmpty();
+    assertThat(job.getJob().record().getBlockedReason()).isEmpty();
 
     job.promoteJob();
 

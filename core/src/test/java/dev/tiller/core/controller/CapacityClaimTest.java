@@ -357,7 +357,7 @@ class CapacityClaimTest {
     fixture.runUntilSettled();
 
     assertThat(countTasks("large")).isLessThan(WORKER_COUNT);
-    assertThat(fixture.getJob("refused").job().getBlockedReason())
+    assertThat(fixture.getJob("refused").record().getBlockedReason())
         .contains("held for jobs that have a higher priority or have waited longer");
   }
 }

@@ -2,10 +2,10 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.StepKind;
-import dev.tiller.core.decision.StepListener;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -29,13 +29,13 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.placement.InlinePlanners;
+import dev.tiller.core.placement.search.InlinePlanners;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.Scrubber;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.scrub.Scrubber;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -62,7 +62,7 @@ public final class ControllerFixture {
   long totalStepNanos;
   final ControllerCounters counters = new ControllerCounters(_ -> {});
   Controller controller;
-  Tip tip;
+  ProposedState proposed;
   private ClusterState applied;
   private long term;
   private final int featureLevel;
@@ -112,10 +112,10 @@ public final class ControllerFixture {
   }
 
   void startTerm() {
-    tip = new Tip(applied, 1, ++term);
-    tip.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
+    proposed = new ProposedState(applied, 1, ++term);
+    proposed.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
     InlinePlanners pool =
-        new InlinePlanners(tip, new Random(term)) {
+        new InlinePlanners(proposed, new Random(term)) {
           @Override
           public List<Integer> getCaughtUpServerIds() {
             return plannerIds;
@@ -155,7 +155,7 @@ public final class ControllerFixture {
             return totalStepNanos;
           }
         };
-    controller = new Controller(tip, pool, new Random(term), counters, listener);
+    controller = new Controller(proposed, pool, new Random(term), counters, listener);
     pool.setPlanReceiver(controller::addPlan);
     controller.recordClusterInfo(MEMBERS, featureLevel);
   }
@@ -252,19 +252,19 @@ public final class ControllerFixture {
 
   void advanceClock(long millis) {
     nowMillis += millis;
-    tip.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
+    proposed.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
     controller.handleTimers(() -> attestations);
   }
 
   /** Returns whether another round may find work. */
   boolean runRound() {
-    boolean moreWork = controller.scheduleJobs() || tip.hasTransactions();
+    boolean moreWork = controller.scheduleJobs() || proposed.hasTransactions();
     applyOpenEntry();
     return moreWork;
   }
 
   void applyOpenEntry() {
-    byte[] entry = tip.sealEntry().toByteArray();
+    byte[] entry = proposed.sealEntry().toByteArray();
     assertThat(entry.length).as("the size of an entry").isLessThanOrEqualTo(4 << 20);
     EntryApplier.Outcome outcome = EntryApplier.applyEntry(applied, entry);
     assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);

@@ -4,6 +4,7 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.DrainWorker;
@@ -16,7 +17,6 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.reconcile.WaitReasons;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,8 +72,8 @@ class CostlyInputTest {
     fixture.putJob(createTemplate("report", "* * * * *").addDependsOn("poll"));
 
     assertThat(measureAllocatedBytes(() -> fixture.advanceBy(60_000))).isLessThan(10_000_000);
-    String child = fixture.getJob("report").job().getLastChild();
-    assertThat(fixture.getJob(child).job().getBlockedReason())
+    String child = fixture.getJob("report").record().getLastChild();
+    assertThat(fixture.getJob(child).record().getBlockedReason())
         .isEqualTo("waiting for job poll to launch");
   }
 
@@ -111,8 +111,9 @@ class CostlyInputTest {
     registerWorkerWithLongAttribute(0);
     fixture.changeLeader();
 
-    assertThat(fixture.getJob("service").job().getQuarantineReason()).contains("regexp", "limit");
-    assertThat(fixture.getJob("system").job().getQuarantineReason()).contains("regexp", "limit");
+    assertThat(fixture.getJob("service").record().getQuarantineReason())
+        .contains("regexp", "limit");
+    assertThat(fixture.getJob("system").record().getQuarantineReason()).contains("regexp", "limit");
     assertThat(fixture.getTasks("other")).hasSize(1);
   }
 
@@ -123,7 +124,7 @@ class CostlyInputTest {
     fixture.reportAssignedChanges();
     Task task = fixture.getTasks(spec.getName()).getFirst();
     registerWorkerWithLongAttribute(0);
-    assertThat(fixture.getJob(spec.getName()).job().getQuarantineReason()).contains("regexp");
+    assertThat(fixture.getJob(spec.getName()).record().getQuarantineReason()).contains("regexp");
     assertThat(fixture.getTasks(spec.getName())).containsExactly(task);
     return task;
   }
@@ -140,7 +141,7 @@ class CostlyInputTest {
     fixture.reportAssignedChanges();
     fixture.reportAssignedChanges();
 
-    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getJob("job").record().getQuarantineReason()).isEmpty();
     assertThat(fixture.getTasks("job"))
         .singleElement()
         .matches(task -> task.getHealthy() && task.getRevision() != oldTask.getRevision());
@@ -159,7 +160,7 @@ class CostlyInputTest {
   void canaryAfterAQuarantineStopsNoTaskBeforeAnExtraOneIsHealthy() {
     Task oldTask = correctQuarantinedJobWithSurge();
 
-    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getJob("job").record().getQuarantineReason()).isEmpty();
     assertThat(fixture.getTasks("job")).contains(oldTask);
     assertThat(WaitReasons.explainRollout(fixture.getState(), fixture.getJob("job")))
         .contains("set canary or max_surge to 0");
@@ -172,7 +173,7 @@ class CostlyInputTest {
     fixture.reportAssignedChanges();
     fixture.reportAssignedChanges();
 
-    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getJob("job").record().getQuarantineReason()).isEmpty();
     assertThat(fixture.getTasks("job"))
         .singleElement()
         .matches(task -> task.getHealthy() && task.getRevision() != oldTask.getRevision());
@@ -187,7 +188,7 @@ class CostlyInputTest {
     fixture.reportAssignedChanges();
     fixture.putJob(addRegexp(spec.clone(), "(.?){120}$"));
     registerWorkerWithLongAttribute(0);
-    assertThat(fixture.getJob("job").job().getQuarantineReason()).contains("regexp");
+    assertThat(fixture.getJob("job").record().getQuarantineReason()).contains("regexp");
 
     spec.getTaskBuilder().setCommand(0, "corrected");
     fixture.putJob(spec.setCount(4));

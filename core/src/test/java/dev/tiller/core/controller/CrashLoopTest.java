@@ -2,10 +2,10 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.rollout.CanaryHealth;
+import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.reconcile.CanaryHealth;
-import dev.tiller.core.reconcile.CrashLoops;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

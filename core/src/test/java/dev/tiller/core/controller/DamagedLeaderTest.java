@@ -11,8 +11,8 @@ import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.apply.EntryApplier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,8 +52,9 @@ class DamagedLeaderTest {
     JobVersion.Builder version = versions.get(index).toBuilder();
     version.getSpecBuilder().getTaskBuilder().setCommand(0, "damaged");
     versions.set(index, version.build());
-    var damaged = new JobState(job.name(), job.job(), versions, job.slots(), job.storedSummary());
-    fixture.tip.transformState(state -> state.withJob(damaged));
+    var damaged =
+        new JobState(job.name(), job.record(), versions, job.slots(), job.storedSummary());
+    fixture.proposed.transformState(state -> state.withJob(damaged));
   }
 
   @ParameterizedTest
@@ -72,13 +73,14 @@ class DamagedLeaderTest {
     }
     fixture.putJob(spec);
     fixture.putJob(spec.setPriority(60));
-    // Only a tip that defers its hashes, as that of every leader does, records its reads.
-    fixture.tip.deferHashes();
+    // Only a proposed state that defers its hashes, as that of every leader does, records its
+    // reads.
+    fixture.proposed.deferHashes();
     damageVersion(kind.equals("revert") ? 0 : 1);
 
-    fixture.controller.decideCommand(command.build(), 1, fixture.tip.getSequence());
+    fixture.controller.decideCommand(command.build(), 1, fixture.proposed.getSequence());
 
-    assertThat(EntryApplier.applyEntry(fixture.getState(), fixture.tip.sealEntry()))
+    assertThat(EntryApplier.applyEntry(fixture.getState(), fixture.proposed.sealEntry()))
         .isInstanceOf(EntryApplier.Rejected.class);
   }
 
@@ -89,7 +91,7 @@ class DamagedLeaderTest {
     fixture.putJob(spec);
     ContentId id = ContentId.listIds(fixture.getJob("job").getSpec().getTask()).getFirst();
     UnsafeByteOperations.unsafeWriteTo(
-        fixture.tip.getState().getContents().getData(id), new BitFlipper());
+        fixture.proposed.getState().getContents().getData(id), new BitFlipper());
     Command.Builder command = Command.newBuilder();
     command.getDispatchJobBuilder().setName("job").addParametersBuilder().setName("REGION");
 

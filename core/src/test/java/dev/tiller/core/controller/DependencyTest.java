@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.FinishedJobs;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DispatchJob;
@@ -13,7 +14,6 @@ import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Schedule.Overlap;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.reconcile.FinishedJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ class DependencyTest {
   }
 
   private String getLastChild(String templateName) {
-    return fixture.getJob(templateName).job().getLastChild();
+    return fixture.getJob(templateName).record().getLastChild();
   }
 
   private void completeJob(String name) {
@@ -105,8 +105,9 @@ class DependencyTest {
   private void assertRunFailsForSkippedLaunch(String templateName, String expectedCause) {
     String child = getLastChild(templateName);
     assertThat(fixture.getTasks(child)).isEmpty();
-    assertThat(fixture.getJob(child).job().getFailed()).isTrue();
-    assertThat(fixture.getJob(child).job().getBlockedReason()).contains("skipped", expectedCause);
+    assertThat(fixture.getJob(child).record().getFailed()).isTrue();
+    assertThat(fixture.getJob(child).record().getBlockedReason())
+        .contains("skipped", expectedCause);
   }
 
   private void setTeamQuota(int cpuMillis) {

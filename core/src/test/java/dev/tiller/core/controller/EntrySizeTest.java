@@ -3,8 +3,8 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.decision.StepListener;
-import dev.tiller.core.decision.Steps;
+import dev.tiller.core.controller.queue.StepListener;
+import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
@@ -19,8 +19,8 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
-import dev.tiller.core.state.JobDamage;
-import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.apply.TransactionApplier;
+import dev.tiller.core.state.scrub.JobDamage;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,7 @@ class EntrySizeTest {
 
     for (int submissionCount = 0; submissionCount < 3; submissionCount++) {
       requestRepair();
-      assertThat(fixture.getJob("job").job().getQuarantineReason()).contains("missing");
+      assertThat(fixture.getJob("job").record().getQuarantineReason()).contains("missing");
       assertThat(fixture.putJob(createSpec("job", 10, 1)).getCode()).isEqualTo(Code.APPLIED);
     }
 
@@ -108,7 +108,7 @@ class EntrySizeTest {
     runTasks(LONG_NAME.repeat(12), 1, 3_010);
     Command.Builder command = Command.newBuilder();
     command.getPutJobBuilder().setSpec(createSpec("urgent", 1, 3_000).setPriority(90));
-    fixture.controller.decideCommand(command.build(), 1, fixture.tip.getSequence());
+    fixture.controller.decideCommand(command.build(), 1, fixture.proposed.getSequence());
     boolean moreWork = true;
     while (moreWork && !(changesLeader && fixture.getState().findWorker(0).hasHold())) {
       moreWork = fixture.runRound();
@@ -129,13 +129,13 @@ class EntrySizeTest {
   @Test
   void decisionThatExceedsAnEntryIsRolledBack() {
     String failure =
-        new Steps(fixture.tip, StepListener.NONE)
+        new Steps(fixture.proposed, StepListener.NONE)
             .tryDecision(() ->
-                fixture.tip.recordIncident(
+                fixture.proposed.recordIncident(
                     Incident.Kind.PRIMARY_REPAIRED, "", "x".repeat(4 << 20)));
 
     assertThat(failure).contains("decisionBytes=");
-    assertThat(fixture.tip.hasTransactions()).isFalse();
+    assertThat(fixture.proposed.hasTransactions()).isFalse();
   }
 
   /** Returns how many there were. They must all be on worker 0. */
@@ -180,7 +180,7 @@ class EntrySizeTest {
   }
 
   private void assertJobIsIntact() {
-    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getJob("job").record().getQuarantineReason()).isEmpty();
     assertThat(JobDamage.findDamage(fixture.getState(), fixture.getJob("job"))).isNull();
   }
 }

@@ -4,7 +4,7 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.core.commands.CommandConditions;
+import dev.tiller.core.controller.commands.CommandConditions;
 import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -266,12 +266,14 @@ class EpochTest {
             .getIfMatchBuilder()
             .addRunVersionsBuilder()
             .setVersion(1);
-    tag.setRunId(CommandConditions.computeTagId(fixture.getState(), fixture.getJob("old").job()));
+    tag.setRunId(
+        CommandConditions.computeTagId(fixture.getState(), fixture.getJob("old").record()));
     recordHistory(fixture, 1);
     assertThat(fixture.decideCommand(command).getCode())
         .isEqualTo(CommandResult.Code.PRECONDITION_FAILED);
 
-    tag.setRunId(CommandConditions.computeTagId(fixture.getState(), fixture.getJob("old").job()));
+    tag.setRunId(
+        CommandConditions.computeTagId(fixture.getState(), fixture.getJob("old").record()));
     assertThat(fixture.decideCommand(command).getCode()).isEqualTo(CommandResult.Code.UNCHANGED);
   }
 
@@ -305,7 +307,7 @@ class EpochTest {
     fixture.reportTask(task, StopReason.COMPLETED);
 
     assertThat(fixture.getTasks("batch")).isEmpty();
-    assertThat(fixture.getJob("batch").job().getFinishedAtMs()).isZero();
+    assertThat(fixture.getJob("batch").record().getFinishedAtMs()).isZero();
   }
 
   @Test
@@ -313,15 +315,15 @@ class EpochTest {
     recordHistory(fixture, 1);
     fixture.putJob(createSpec("new", 1, 100));
     fixture.putJob(createSpec("system", 0, 100).setType(JobType.SYSTEM));
-    assertThat(fixture.getJob("old").job().getBlockedReason()).isEmpty();
-    assertThat(fixture.getJob("new").job().getBlockedReason()).contains("release-hold");
-    assertThat(fixture.getJob("system").job().getBlockedReason()).contains("release-hold");
+    assertThat(fixture.getJob("old").record().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("new").record().getBlockedReason()).contains("release-hold");
+    assertThat(fixture.getJob("system").record().getBlockedReason()).contains("release-hold");
 
     fixture.registerWorker("a", 1000, 1);
     releaseHold(fixture);
     fixture.advanceBy(1_000);
     assertThat(fixture.getState().getJobs())
-        .allMatch(job -> job.job().getBlockedReason().isEmpty());
+        .allMatch(job -> job.record().getBlockedReason().isEmpty());
   }
 
   /** The worker has room for three of the jobs. Job 7 has the highest priority. */
@@ -349,7 +351,7 @@ class EpochTest {
         .extracting(Task::getId)
         .hasSize(3)
         .isSorted();
-    assertThat(fixture.getJob("job9").job().getBlockedReason()).contains("cpu");
+    assertThat(fixture.getJob("job9").record().getBlockedReason()).contains("cpu");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
@@ -17,7 +18,6 @@ import dev.tiller.core.model.VolumeMount;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,7 @@ class ExtraSlotTest {
       assertThat(fleet.getHealthyIndexes("job")).hasSizeGreaterThanOrEqualTo(minHealthyCount);
       assertThat(getSlotIndexes()).allMatch(index -> index < maxSlotCount);
     } while (fleet.reportChanges());
-    assertThat(fixture.getJob("job").job().getRollout().getStatus())
+    assertThat(fixture.getJob("job").record().getRollout().getStatus())
         .isEqualTo(Rollout.Status.SUCCEEDED);
     assertThat(getSlotIndexes()).isEqualTo(fleet.getHealthyIndexes("job")).hasSize(spec.getCount());
     return stepCount;
@@ -115,7 +115,7 @@ class ExtraSlotTest {
       fleet.reportEnds(List.of(fleet.getTask("job", 1)), StopReason.FAILED);
     }
 
-    assertThat(fixture.getJob("job").job().getRollout().getFailedVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("job").record().getRollout().getFailedVersion()).isEqualTo(2);
     finishWithin(1, 1);
     assertThat(fleet.getTask("job", 0)).isEqualTo(oldTask);
   }
@@ -250,7 +250,7 @@ class ExtraSlotTest {
       }
     }
     attestSilence(List.of(workerId), 2, 20_000);
-    assertThat(fixture.getJob("job").job().getBlockedReason()).isNotEmpty();
+    assertThat(fixture.getJob("job").record().getBlockedReason()).isNotEmpty();
 
     WorkerSession.Builder session =
         WorkerSession.newBuilder().setWorkerId(workerId).setIncarnation(1);
@@ -258,7 +258,7 @@ class ExtraSlotTest {
     fixture.decideBatch(WorkerBatch.newBuilder().addRenewals(session).addDisconnections(session));
 
     assertThat(fleet.getWorker(workerId).status()).isEqualTo(Worker.Status.DISCONNECTED);
-    assertThat(fixture.getJob("job").job().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("job").record().getBlockedReason()).isEmpty();
   }
 
   @Test
@@ -351,7 +351,9 @@ class ExtraSlotTest {
     fixture.advanceBy(60_000);
     fleet.reportUntilSettled();
 
-    assertThat(fleet.getHealthyIndexes("job")).as("%s", fixture.getJob("job").job()).contains(0, 1);
+    assertThat(fleet.getHealthyIndexes("job"))
+        .as("%s", fixture.getJob("job").record())
+        .contains(0, 1);
   }
 
   @Test
@@ -382,7 +384,7 @@ class ExtraSlotTest {
 
     updateJob();
     fleet.reportUntilSettled();
-    assertThat(fixture.getJob("job").job().getStableVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("job").record().getStableVersion()).isEqualTo(2);
 
     fleet.renewWorker(workerId);
     finishWithin(1, 2);

@@ -4,12 +4,12 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.FinishedJobs;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.reconcile.FinishedJobs;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -32,9 +32,9 @@ class FairShareTest {
     int roundCount = 0;
     while (!condition.getAsBoolean()) {
       assertThat(++roundCount).isLessThan(10_000);
-      long startWork = fixture.tip.getWork();
+      long startWork = fixture.proposed.getWork();
       fixture.runRound();
-      assertThat(fixture.tip.getWork() - startWork).isLessThan(4L * Work.MILLISECOND);
+      assertThat(fixture.proposed.getWork() - startWork).isLessThan(4L * Work.MILLISECOND);
     }
     return roundCount;
   }

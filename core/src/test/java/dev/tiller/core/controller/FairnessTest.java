@@ -147,7 +147,7 @@ class FairnessTest {
 
     assertThat(fixture.getTasks("large")).hasSize(1);
     assertThat(listHeldWorkers()).isEmpty();
-    assertThat(fixture.getJob("small-" + (round + 3)).job().getBlockedReason()).isNotEmpty();
+    assertThat(fixture.getJob("small-" + (round + 3)).record().getBlockedReason()).isNotEmpty();
   }
 
   @Test
@@ -171,7 +171,7 @@ class FairnessTest {
     fleet.runJob(createBatch("first", 1000));
     advanceSeconds(2);
     fleet.runJob(createBatch("second", 1000));
-    assertThat(fixture.getJob("second").job().getBlockedReason()).contains("1 held for jobs");
+    assertThat(fixture.getJob("second").record().getBlockedReason()).contains("1 held for jobs");
   }
 
   @Test
@@ -321,13 +321,13 @@ class FairnessTest {
   void preemptionThatIsRolledBackLeavesNoHold() {
     fleet.addWorkers(1, 1500, "dc1");
     fleet.runJob(createSpec("low", 1, 1000).setPriority(10));
-    ClusterState before = fixture.tip.getState();
+    ClusterState before = fixture.proposed.getState();
     fleet.submitJob(createSpec("high", 1, 1500).setPriority(90));
     while (fixture.controller.scheduleJobs()) {}
-    assertThat(fixture.tip.getState().findWorker(0).worker().hasHold()).isTrue();
+    assertThat(fixture.proposed.getState().findWorker(0).worker().hasHold()).isTrue();
 
-    var dropped = fixture.tip.sealEntry();
-    fixture.tip.restartAt(before);
+    var dropped = fixture.proposed.sealEntry();
+    fixture.proposed.restartAt(before);
     fixture.controller.retryEntry(dropped);
     fixture.putJob(createSpec("small", 1, 500).setPriority(20));
 

@@ -65,7 +65,7 @@ class FaultyWorkerTest {
     } else if (!Slots.isStarted(task)) {
       fleet.reportHealth(task, true);
     } else if (fixture.getJob(jobName).getSpec().getType() == JobType.BATCH
-        && fixture.tip.getWallMillis() - task.getStartedAtMs() >= BATCH_SECONDS * 1000) {
+        && fixture.proposed.getWallMillis() - task.getStartedAtMs() >= BATCH_SECONDS * 1000) {
       fleet.reportEnds(List.of(task), StopReason.COMPLETED);
     }
   }
@@ -79,7 +79,7 @@ class FaultyWorkerTest {
 
   private void assertAllJobsCompleted() {
     assertThat(fixture.getState().getJobs())
-        .extracting(JobState::job)
+        .extracting(JobState::record)
         .allMatch(job -> job.getFinishedAtMs() != 0 && !job.getFailed());
   }
 
@@ -182,7 +182,7 @@ class FaultyWorkerTest {
     submitBatches("second-", 12);
     runSeconds(28);
     assertThat(failuresByWorker).hasSize(failureCount);
-    assertThat(fixture.getJob("second-11").job().getBlockedReason())
+    assertThat(fixture.getJob("second-11").record().getBlockedReason())
         .contains("1 avoided as faulty");
 
     fails = _ -> false;
@@ -216,7 +216,7 @@ class FaultyWorkerTest {
     fixture.putJob(spec);
     runSeconds(10);
 
-    assertThat(fixture.getJob("pinned").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("pinned").record().getFailed()).isTrue();
     assertThat(fleet.getSlot("pinned", 0).getFailureCount()).isEqualTo(3);
   }
 
@@ -250,7 +250,7 @@ class FaultyWorkerTest {
 
     assertThat(everAvoidedIds).isEmpty();
     assertThat(failuresByWorker).hasSize(30);
-    assertThat(fixture.getState().getJobs()).allMatch(job -> job.job().getFailed());
+    assertThat(fixture.getState().getJobs()).allMatch(job -> job.record().getFailed());
   }
 
   @Test
@@ -274,7 +274,7 @@ class FaultyWorkerTest {
     fixture.putJob(createBatch("bad", 1));
     runSeconds(8);
 
-    assertThat(fixture.getJob("bad").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("bad").record().getFailed()).isTrue();
   }
 
   @ParameterizedTest
@@ -298,7 +298,7 @@ class FaultyWorkerTest {
     fixture.putJob(spec);
     runSeconds(40);
 
-    assertThat(fixture.getJob("job").job().getRollout().getStatus()).isEqualTo(expectedStatus);
+    assertThat(fixture.getJob("job").record().getRollout().getStatus()).isEqualTo(expectedStatus);
   }
 
   /** Updates a system job. The new revision fails on the first {@code faultyCount} workers. */
@@ -316,7 +316,7 @@ class FaultyWorkerTest {
     spec.getTaskBuilder().setCommand(0, "v2");
     fixture.putJob(spec);
     runSeconds(40);
-    return fixture.getJob("job").job().getRollout();
+    return fixture.getJob("job").record().getRollout();
   }
 
   @ParameterizedTest
@@ -326,7 +326,7 @@ class FaultyWorkerTest {
 
     assertThat(rollout.getFailedVersion()).isZero();
     assertThat(rollout.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
-    assertThat(fixture.getJob("job").job().getStableVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("job").record().getStableVersion()).isEqualTo(2);
     assertThat(fleet.getHealthyIndexes("job")).hasSize(workerCount - 1);
   }
 
@@ -371,7 +371,7 @@ class FaultyWorkerTest {
     fixture.putJob(createSingleAttemptBatch("bad"));
     runSeconds(10);
 
-    assertThat(fixture.getJob("bad").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("bad").record().getFailed()).isTrue();
     assertThat(failuresByWorker).hasSize(expectedTaskCount);
     assertThat(failuresByWorker.elementSet()).hasSize(expectedWorkerCount);
   }
@@ -387,7 +387,7 @@ class FaultyWorkerTest {
 
     for (String name : List.of("init", "started")) {
       fleet.reportEnds(List.of(fleet.getTask(name, 0)), StopReason.START_FAILED);
-      assertThat(fixture.getJob(name).job().getFailed()).as(name).isTrue();
+      assertThat(fixture.getJob(name).record().getFailed()).as(name).isTrue();
     }
   }
 

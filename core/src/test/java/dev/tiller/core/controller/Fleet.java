@@ -89,7 +89,7 @@ final class Fleet {
   /** Decides the command, but leaves the scheduling to the next call that settles. */
   void submitCommand(Command.Builder command) {
     fixture.controller.decideCommand(command.build(), 1, fixture.getState().getSequence());
-    if (fixture.tip.isEntryFull()) {
+    if (fixture.proposed.isEntryFull()) {
       fixture.runUntilSettled();
     }
   }

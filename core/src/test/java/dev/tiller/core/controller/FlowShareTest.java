@@ -47,7 +47,7 @@ class FlowShareTest {
             .setPutJob(PutJob.newBuilder().setSpec(spec))
             .setAudit(AuditRecord.newBuilder().setTokenName(tokenName));
     fixture.controller.decideCommand(command.build(), 1, fixture.getState().getSequence());
-    if (fixture.tip.isEntryFull()) {
+    if (fixture.proposed.isEntryFull()) {
       fixture.applyOpenEntry();
     }
   }
@@ -193,12 +193,12 @@ class FlowShareTest {
     submitJob("ci", createSpecForDatacenter("heavy/job", 1000, "dc2"));
     fixture.runUntilSettled();
     usedNanos.reset();
-    long startWork = fixture.tip.getWork();
+    long startWork = fixture.proposed.getWork();
 
     fleet.addWorkers(1, 1_000_000, "dc2");
 
     assertThat(countTasks("heavy/job")).isEqualTo(1000);
     assertThat(usedNanos.sum())
-        .isGreaterThan((fixture.tip.getWork() - startWork) * Work.NANOS_PER_UNIT * 3 / 4);
+        .isGreaterThan((fixture.proposed.getWork() - startWork) * Work.NANOS_PER_UNIT * 3 / 4);
   }
 }

@@ -91,7 +91,7 @@ class HeldRolloutTest {
       fleet.addWorkers(1, 4_000, "dc1");
       job.fixture.decideCommand(
           Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(NAME)));
-      assertThat(job.getJob().job().getRebalanceSequence()).isPositive();
+      assertThat(job.getJob().record().getRebalanceSequence()).isPositive();
       setCpuMillis(2_500);
       job.runRelease("v2");
       runFor(2 * DEADLINE_MILLIS);

@@ -56,7 +56,7 @@ class HostVolumeTest {
     offerVolume(0, "default");
     fleet.runJob(createShipper("op/shipper"));
     fleet.runJob(createShipper("ops/shipper"));
-    assertThat(fixture.getJob("ops/shipper").job().getBlockedReason())
+    assertThat(fixture.getJob("ops/shipper").record().getBlockedReason())
         .contains(ATTRIBUTE + " includes ops");
 
     offerVolume(0, "ops");

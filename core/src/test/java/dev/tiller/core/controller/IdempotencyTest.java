@@ -30,7 +30,7 @@ class IdempotencyTest {
   @Test
   void keyOutlastsAClientsTimeoutAt20000ChangesASecond() {
     IdempotencyKey key = createPut(1).getIdempotencyKey();
-    long nowMillis = fixture.tip.getWallMillis();
+    long nowMillis = fixture.proposed.getWallMillis();
     int retainedSeconds = 0;
     for (int second = 1; second <= 32; second++) {
       Transaction.Builder transaction = Transaction.newBuilder();
@@ -39,16 +39,16 @@ class IdempotencyTest {
             IdempotencyRecord.newBuilder()
                 .setKey(IdempotencyKey.newBuilder().setLow(second * 20_000L + index)));
       }
-      fixture.tip.commitTransaction(transaction.build());
+      fixture.proposed.commitTransaction(transaction.build());
       if (second == 10) {
         // The last key of a generation of 200,000 has the shortest life.
-        fixture.controller.decideCommand(createPut(1).build(), 1, fixture.tip.getSequence());
+        fixture.controller.decideCommand(createPut(1).build(), 1, fixture.proposed.getSequence());
       }
       nowMillis += 1000;
-      fixture.tip.setTime(nowMillis * 1_000_000, nowMillis);
+      fixture.proposed.setTime(nowMillis * 1_000_000, nowMillis);
       fixture.controller.handleTimers(List::of);
-      fixture.tip.sealEntry();
-      retainedSeconds += fixture.tip.getState().findIdempotencyRecord(key) == null ? 0 : 1;
+      fixture.proposed.sealEntry();
+      retainedSeconds += fixture.proposed.getState().findIdempotencyRecord(key) == null ? 0 : 1;
     }
 
     assertThat(retainedSeconds).isGreaterThan(20);
@@ -68,10 +68,10 @@ class IdempotencyTest {
             Command.newBuilder()
                 .setIdempotencyKey(IdempotencyKey.newBuilder().setLow(++floodKey))
                 .setStopJob(StopJob.newBuilder().setName("flood/absent"));
-        fixture.controller.decideCommand(stop.build(), 1, fixture.tip.getSequence());
+        fixture.controller.decideCommand(stop.build(), 1, fixture.proposed.getSequence());
       }
       if (second == 0) {
-        fixture.controller.decideCommand(createPut(1).build(), 1, fixture.tip.getSequence());
+        fixture.controller.decideCommand(createPut(1).build(), 1, fixture.proposed.getSequence());
       } else if (second == 100) {
         fixture.applyOpenEntry();
         fixture.startTerm();

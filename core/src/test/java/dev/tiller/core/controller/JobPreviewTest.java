@@ -167,7 +167,7 @@ class JobPreviewTest {
     JobSpec.Builder spec = createSpec("second", 1, 200).setPriority(priority);
 
     JobPreview preview =
-        JobPreview.previewJob(fixture.getState(), spec.build(), fixture.tip.getWallMillis());
+        JobPreview.previewJob(fixture.getState(), spec.build(), fixture.proposed.getWallMillis());
 
     assertThat(preview.createdCount()).isOne();
     assertThat(preview.blockedCount()).isZero();

@@ -39,6 +39,6 @@ class LastAttemptTest {
       fleet.reportEnds(fixture.getTasks("job"), StopReason.FAILED);
     }
 
-    assertThat(fixture.getJob("job").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("job").record().getFailed()).isTrue();
   }
 }

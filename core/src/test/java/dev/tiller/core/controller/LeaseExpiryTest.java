@@ -18,7 +18,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -171,11 +171,11 @@ class LeaseExpiryTest {
 
   /** Returns the leader's work for {@code scanCount} scans. */
   private long runScans(int scanCount) {
-    long startWork = fixture.tip.getWork();
+    long startWork = fixture.proposed.getWork();
     for (int scan = 0; scan < scanCount; scan++) {
       fixture.advanceBy(250);
     }
-    return fixture.tip.getWork() - startWork;
+    return fixture.proposed.getWork() - startWork;
   }
 
   @Test
@@ -185,9 +185,9 @@ class LeaseExpiryTest {
     fixture.putJob(createSpec("many", 10_000, 1));
     long idleWork = runScans(40);
     long sequence = fixture.getState().getSequence();
-    long startWork = fixture.tip.getWork();
+    long startWork = fixture.proposed.getWork();
     attestElapsedTime(3, sequence, Leases.MIN_LEASE_MILLIS);
-    long firstScanWork = fixture.tip.getWork() - startWork;
+    long firstScanWork = fixture.proposed.getWork() - startWork;
 
     assertThat(firstScanWork).isGreaterThan(10_000);
     assertThat(runScans(40) - idleWork).isLessThan(6 * firstScanWork);

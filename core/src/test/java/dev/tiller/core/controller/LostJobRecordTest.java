@@ -17,7 +17,7 @@ class LostJobRecordTest {
     job.fleet.addWorkers(3, 1_000, "dc1");
     job.runRelease("v1");
     job.runRelease("v2");
-    job.fixture.tip.commitTransaction(
+    job.fixture.proposed.commitTransaction(
         Transaction.newBuilder()
             .setRepair(true)
             .addJobWrites(

@@ -116,7 +116,7 @@ class NamespaceTest {
 
     assertThat(fixture.decideCommand(dispatch).getCode()).isEqualTo(Code.CONFLICT);
     fixture.advanceBy(60_000);
-    assertThat(fixture.getJob("team/t").job().getBlockedReason()).contains("skipped", "quota");
+    assertThat(fixture.getJob("team/t").record().getBlockedReason()).contains("skipped", "quota");
     fixture.reportTask(fixture.getTasks(child).getFirst(), StopReason.COMPLETED);
     assertThat(fixture.decideCommand(dispatch).getCode()).isEqualTo(Code.APPLIED);
   }

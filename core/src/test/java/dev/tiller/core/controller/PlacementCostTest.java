@@ -93,7 +93,7 @@ class PlacementCostTest {
   void jobIsBlockedAndWoken() {
     assertEventCost(fleet -> {
       fleet.runJob(createSpec("new", 1, 100).setPriority(20));
-      assertThat(fleet.fixture.getJob("new").job().getBlockedReason()).isNotEmpty();
+      assertThat(fleet.fixture.getJob("new").record().getBlockedReason()).isNotEmpty();
       stopJob(fleet, "small");
       assertThat(fleet.fixture.getTasks("new")).hasSize(1);
     });
@@ -103,7 +103,7 @@ class PlacementCostTest {
   void jobWithANewRegexpIsBlockedAndPurged() {
     assertEventCost(fleet -> {
       fleet.runJob(constrainJob(createSpec("new", 1, 100), "name", Operator.REGEXP, "^w.*1$"));
-      assertThat(fleet.fixture.getJob("new").job().getBlockedReason()).contains("regexp");
+      assertThat(fleet.fixture.getJob("new").record().getBlockedReason()).contains("regexp");
       stopJob(fleet, "new");
     });
   }

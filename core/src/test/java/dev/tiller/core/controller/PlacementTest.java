@@ -38,7 +38,7 @@ class PlacementTest {
     cluster.putJob(createSpec("system", 0, 100).setType(JobType.SYSTEM));
 
     assertThat(cluster.findTasks(_ -> true)).isEmpty();
-    assertThat(cluster.getJob("service").job().getBlockedReason()).contains("low on disk");
+    assertThat(cluster.getJob("service").record().getBlockedReason()).contains("low on disk");
 
     cluster.decideBatch(
         WorkerBatch.newBuilder()
@@ -59,13 +59,13 @@ class PlacementTest {
 
     int expectedCount = 0;
     for (String name : List.of("x", "y", "z")) {
-      assertThat(fixture.getJob("waiting").job().getBlockedReason()).contains("free cpu");
+      assertThat(fixture.getJob("waiting").record().getBlockedReason()).contains("free cpu");
       fixture.stopJob(name, false);
       fixture.reportAssignedChanges();
       expectedCount += 2;
       assertThat(fixture.getTasks("waiting")).hasSize(expectedCount);
     }
-    assertThat(fixture.getJob("waiting").job().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("waiting").record().getBlockedReason()).isEmpty();
   }
 
   @Test
@@ -104,13 +104,13 @@ class PlacementTest {
     fixture.putJob(createSpec("running", 2, 1000).setPriority(90));
     fixture.putJob(createSpec("low", 2, 1000).setPriority(10));
     fixture.putJob(createSpec("high", 2, 1000).setPriority(20));
-    assertThat(fixture.getJob("high").job().getBlockedReason()).containsIgnoringCase("cpu");
+    assertThat(fixture.getJob("high").record().getBlockedReason()).containsIgnoringCase("cpu");
 
     fixture.stopJob("running", false);
     fixture.reportAssignedChanges();
 
     assertThat(fixture.getTasks("high")).hasSize(2);
-    assertThat(fixture.getJob("high").job().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("high").record().getBlockedReason()).isEmpty();
     assertThat(fixture.getTasks("low")).isEmpty();
   }
 
@@ -122,7 +122,7 @@ class PlacementTest {
     assertThat(victims)
         .extracting(Task::getStopReason)
         .containsExactly(StopReason.PREEMPTED, StopReason.PREEMPTED);
-    assertThat(fixture.getJob("high").job().getBlockedReason()).contains("preempted tasks");
+    assertThat(fixture.getJob("high").record().getBlockedReason()).contains("preempted tasks");
 
     fixture.reportTask(victims.get(0), StopReason.JOB_STOPPED);
     assertThat(fixture.getTasks("low")).hasSize(3);
@@ -160,7 +160,7 @@ class PlacementTest {
                     task.getPortsList().stream().map(port -> task.getWorkerId() + ":" + port)))
         .hasSize(8)
         .doesNotHaveDuplicates();
-    assertThat(fixture.getJob("job").job().getBlockedReason()).contains("port");
+    assertThat(fixture.getJob("job").record().getBlockedReason()).contains("port");
   }
 
   @Test

@@ -39,7 +39,7 @@ class PortTest {
     fixture.registerWorker("w2", 1000, 1);
     fleet.runJob(createJob("first", 1, 9000));
     fleet.runJob(createJob("second", 3, 0, 9000));
-    assertThat(fixture.getJob("second").job().getBlockedReason())
+    assertThat(fixture.getJob("second").record().getBlockedReason())
         .endsWith("3 where a static port is in use");
 
     fixture.stopJob("first", false);

@@ -158,7 +158,7 @@ class PreemptionRulesTest {
     fixture.putJob(createSpec("urgent", 1, 100).setPriority(1000));
     fixture.reportAssignedChanges();
     assertThat(fixture.getTasks("urgent")).hasSize(1);
-    assertThat(fixture.getJob("agent").job().getBlockedReason()).isNotEmpty();
+    assertThat(fixture.getJob("agent").record().getBlockedReason()).isNotEmpty();
 
     fixture.stopJob("urgent", false);
     fixture.reportAssignedChanges();
@@ -204,6 +204,6 @@ class PreemptionRulesTest {
     }
 
     assertThat(fixture.getTasks("urgent")).hasSize(1);
-    assertThat(fixture.getJob("agent").job().getStableVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("agent").record().getStableVersion()).isEqualTo(2);
   }
 }

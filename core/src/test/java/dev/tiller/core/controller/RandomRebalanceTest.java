@@ -52,7 +52,7 @@ class RandomRebalanceTest {
         IntStream.range(0, workerCount)
             .map(id -> job.fleet.getWorker(id).info().getCpuMillis() / 100 - taskCounts.get(id))
             .sum();
-    assertThat(job.getJob().job().getRebalanceSequence())
+    assertThat(job.getJob().record().getRebalanceSequence())
         .as("taskCounts=%s freeCount=%d", taskCounts, freeCount)
         .isZero();
     assertThat(workerIds).hasSize(count);

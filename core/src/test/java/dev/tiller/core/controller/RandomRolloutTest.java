@@ -111,7 +111,7 @@ class RandomRolloutTest {
     return job == null
         ? "none"
         : Stream.concat(
-                Stream.of(job.job(), job.getCurrentVersion()), job.slots().toList().stream())
+                Stream.of(job.record(), job.getCurrentVersion()), job.slots().toList().stream())
             .map(RandomRolloutTest::formatMessage)
             .collect(Collectors.joining("\n  ", "", "\n"));
   }
@@ -148,7 +148,7 @@ class RandomRolloutTest {
 
   private Command.Builder drawCommand() {
     JobState current = job.getJob();
-    long version = current == null ? 0 : current.job().getVersion();
+    long version = current == null ? 0 : current.record().getVersion();
     int index = random.nextInt(WORKER_COUNT);
     Slot slot = current == null ? null : current.slots().get(index);
     Command.Builder command = Command.newBuilder();

@@ -47,7 +47,7 @@ class RebalanceTest {
     do {
       assertThat(fleet.getHealthyIndexes("job")).hasSizeGreaterThanOrEqualTo(minHealthyCount);
     } while (fleet.reportChanges());
-    assertThat(fixture.getJob("job").job().getRebalanceSequence()).isZero();
+    assertThat(fixture.getJob("job").record().getRebalanceSequence()).isZero();
   }
 
   private List<String> getDatacenters() {
@@ -84,7 +84,7 @@ class RebalanceTest {
     fleet.reportEnds(List.of(unhealthy), StopReason.WORKER_STOPPED);
     fleet.reportUntilSettled();
 
-    assertThat(fixture.getJob("job").job().getRebalanceSequence()).isZero();
+    assertThat(fixture.getJob("job").record().getRebalanceSequence()).isZero();
     assertThat(fleet.getTask("job", 0)).isEqualTo(healthy);
     assertThat(getDatacenters()).containsExactly("dc1", "dc2");
   }

@@ -17,7 +17,7 @@ class RegistrySecretUpgradeTest {
   @Test
   void jobIsRefusedBelowFeatureLevel4() {
     ControllerFixture fixture = new Fleet().fixture;
-    fixture.tip.commitTransaction(
+    fixture.proposed.commitTransaction(
         Transaction.newBuilder()
             .setClusterInfo(fixture.getState().getClusterInfo().toBuilder().setFeatureLevel(3))
             .build());

@@ -127,7 +127,7 @@ class RerunTest {
     job.promoteJob();
     restartJob(NAME);
     fleet.reportUntilSettled();
-    long promotedVersion = job.getJob().job().getVersion() - 1;
+    long promotedVersion = job.getJob().record().getVersion() - 1;
     job.runRelease("v4");
     job.promoteJob();
     spec.setPriority(70);
@@ -169,7 +169,7 @@ class RerunTest {
     assertThat(fixture.putJob(spec.setCount(2)).getCode()).isEqualTo(Code.APPLIED);
     assertThat(fixture.putJob(spec.setCount(3)).getCode()).isEqualTo(Code.APPLIED);
     assertThat(fixture.putJob(spec.setCount(4)).getCode()).isEqualTo(Code.CONFLICT);
-    assertThat(job.getJob().job().getFinishedAtMs()).isPositive();
+    assertThat(job.getJob().record().getFinishedAtMs()).isPositive();
     assertThat(fixture.getTasks(NAME)).isEmpty();
   }
 
@@ -183,13 +183,13 @@ class RerunTest {
     setQuota(50);
 
     assertThat(fixture.putJob(spec.setPriority(40)).getCode()).isEqualTo(Code.APPLIED);
-    assertThat(job.getJob().job().getFailed()).isTrue();
+    assertThat(job.getJob().record().getFailed()).isTrue();
     JobSpec.Builder retry = spec.clone();
     retry.getRestartBuilder().setMaxAttempts(2);
     assertThat(fixture.putJob(retry).getCode()).isEqualTo(Code.CONFLICT);
     assertThat(fixture.putJob(spec.setCount(2)).getCode()).isEqualTo(Code.APPLIED);
-    assertThat(job.getJob().job().getFailed()).isFalse();
-    assertThat(job.getJob().job().getFinishedAtMs()).isPositive();
+    assertThat(job.getJob().record().getFailed()).isFalse();
+    assertThat(job.getJob().record().getFinishedAtMs()).isPositive();
 
     setQuota(300);
     job.scaleJob(3);
@@ -238,13 +238,13 @@ class RerunTest {
     completeTasks(NAME);
     fixture.stopJob("import", isPurged);
     job.scaleJob(4);
-    assertThat(job.getJob().job().getFailed()).isEqualTo(!isPurged);
+    assertThat(job.getJob().record().getFailed()).isEqualTo(!isPurged);
 
     job.scaleJob(3);
 
-    assertThat(job.getJob().job().getFinishedAtMs()).isPositive();
-    assertThat(job.getJob().job().getFailed()).isFalse();
-    assertThat(job.getJob().job().getBlockedReason()).isEmpty();
+    assertThat(job.getJob().record().getFinishedAtMs()).isPositive();
+    assertThat(job.getJob().record().getFailed()).isFalse();
+    assertThat(job.getJob().record().getBlockedReason()).isEmpty();
   }
 
   /** N214. */
@@ -261,6 +261,6 @@ class RerunTest {
     fleet.reportUntilSettled();
 
     assertThat(fixture.getTasks(NAME)).hasSize(3).allMatch(task -> task.getId() <= lastTaskId);
-    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
+    assertThat(job.getJob().record().getRebalanceSequence()).isZero();
   }
 }

@@ -114,7 +114,7 @@ class RestartTest {
     }
 
     assertThat(fixture.getTasks("job")).hasSize(3).allMatch(task -> task.getId() > lastTaskId);
-    assertThat(fixture.getJob("job").job().getRollout().getStatus())
+    assertThat(fixture.getJob("job").record().getRollout().getStatus())
         .isEqualTo(Rollout.Status.SUCCEEDED);
     assertThat(fixture.putJob(spec).getCode()).isEqualTo(Code.UNCHANGED);
   }
@@ -130,7 +130,7 @@ class RestartTest {
 
     restartJob();
 
-    assertThat(fixture.getJob("job").job().getRollout().getPromoted()).isFalse();
+    assertThat(fixture.getJob("job").record().getRollout().getPromoted()).isFalse();
   }
 
   @Test
@@ -148,7 +148,7 @@ class RestartTest {
 
     assertThat(result.getCode()).isEqualTo(CommandResult.Code.CONFLICT);
     assertThat(result.getMessage()).contains("promote");
-    assertThat(fixture.getJob("job").job().getVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("job").record().getVersion()).isEqualTo(2);
   }
 
   @Test

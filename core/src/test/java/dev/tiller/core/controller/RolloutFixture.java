@@ -150,7 +150,7 @@ final class RolloutFixture {
   }
 
   Rollout getRollout() {
-    return getJob().job().getRollout();
+    return getJob().record().getRollout();
   }
 
   Rollout.Status getStatus() {

@@ -50,19 +50,21 @@ final class RolloutInvariants {
     if (job == null) {
       return;
     }
-    assertThat(job.job().getQuarantineReason()).isEmpty();
+    assertThat(job.record().getQuarantineReason()).isEmpty();
     job.slots().toList().stream()
         .filter(slot -> slot.getTask().getHealthy())
         .forEach(slot -> healthyTaskIds.add(slot.getTask().getId()));
     checkCount(job, command);
     checkPins(after, job);
-    if (old == null || !old.isVisible() || (old.job().getStopped() && !job.job().getStopped())) {
+    if (old == null
+        || !old.isVisible()
+        || (old.record().getStopped() && !job.record().getStopped())) {
       // The first version of a run has no predecessor that its other slots could start.
       promotedRevisions.add(job.getCurrentVersion().getRevision());
-    } else if (!job.job().getStopped()) {
+    } else if (!job.record().getStopped()) {
       checkCanaries(old, job, command);
     }
-    if (old != null && old.isVisible() && job.job().hasRollout() && !job.job().getStopped()) {
+    if (old != null && old.isVisible() && job.record().hasRollout() && !job.record().getStopped()) {
       checkSuccess(after, old, job);
     }
   }
@@ -101,7 +103,7 @@ final class RolloutInvariants {
         || command.getRevertJob().getName().equals(name)) {
       userCounts.add(job.getSpec().getCount());
     }
-    JobVersion failed = job.findVersion(job.job().getVersion() - 1);
+    JobVersion failed = job.findVersion(job.record().getVersion() - 1);
     if (failed != null && failed.getSpec().getType() != job.getSpec().getType()) {
       // The count of one type says nothing about that of another.
       userCounts.add(job.getSpec().getCount());
@@ -110,10 +112,10 @@ final class RolloutInvariants {
   }
 
   private void checkCanaries(JobState old, JobState job, Command command) {
-    JobVersion stable = old.findVersion(old.job().getStableVersion());
+    JobVersion stable = old.findVersion(old.record().getStableVersion());
     long revision = job.getCurrentVersion().getRevision();
-    Rollout rollout = job.job().getRollout();
-    boolean isNewRollout = rollout.getVersion() != old.job().getRollout().getVersion();
+    Rollout rollout = job.record().getRollout();
+    boolean isNewRollout = rollout.getVersion() != old.record().getRollout().getVersion();
     if (isNewRollout) {
       initialHealthyCounts =
           listActiveSlots(old).stream()
@@ -131,7 +133,7 @@ final class RolloutInvariants {
           .isLessThanOrEqualTo(
               Math.max(job.getSpec().getUpdate().getCanary(), countCanarySlots(old, revision)));
       checkFallback(old, job, stable);
-    } else if (isNewRollout || !old.job().getRollout().getPromoted()) {
+    } else if (isNewRollout || !old.record().getRollout().getPromoted()) {
       checkPromotion(old, job, command, isNewRollout);
       promotedRevisions.add(revision);
     }
@@ -167,14 +169,17 @@ final class RolloutInvariants {
             ? old.getCurrentVersion()
             : old.findVersion(command.getRevertJob().getVersion());
     boolean replacesStableVersion =
-        isNewRollout && old.job().getStableVersion() == 0 && promotedRevisions.contains(revision);
-    JobVersion stable = old.findVersion(old.job().getStableVersion());
+        isNewRollout
+            && old.record().getStableVersion() == 0
+            && promotedRevisions.contains(revision);
+    JobVersion stable = old.findVersion(old.record().getStableVersion());
     // An automatic revert keeps an unfinished restart, so its revision may be new.
     boolean isAutomaticRevert =
         isNewRollout
             && stable != null
             && job.getCurrentVersion().getRevertedToVersion() >= stable.getVersion()
-            && job.job().getVersion() > old.job().getVersion() + (command.hasRevertJob() ? 1 : 0)
+            && job.record().getVersion()
+                > old.record().getVersion() + (command.hasRevertJob() ? 1 : 0)
             && stable.getSpec().getTask().equals(job.getSpec().getTask())
             && stable.getSpec().getPlacement().equals(job.getSpec().getPlacement());
     if (policy.getCanary() == 0
@@ -189,7 +194,7 @@ final class RolloutInvariants {
           .anyMatch(slot -> isHealthyCanary(job, slot));
       return;
     }
-    assertThat(isNewRollout ? null : old.job().getRollout().getStatus())
+    assertThat(isNewRollout ? null : old.record().getRollout().getStatus())
         .isNotEqualTo(Rollout.Status.AWAITING_PROMOTION);
     assertThat(
             Math.max(
@@ -212,8 +217,8 @@ final class RolloutInvariants {
   }
 
   private static void checkSuccess(ClusterState state, JobState old, JobState job) {
-    if (job.job().getRollout().getStatus() != Rollout.Status.SUCCEEDED
-        || job.job().getRollout().equals(old.job().getRollout())) {
+    if (job.record().getRollout().getStatus() != Rollout.Status.SUCCEEDED
+        || job.record().getRollout().equals(old.record().getRollout())) {
       return;
     }
     long revision = job.getCurrentVersion().getRevision();
@@ -227,7 +232,7 @@ final class RolloutInvariants {
         .allMatch(slot ->
             job.getSpec().getType() != JobType.SYSTEM
                 || slot.getTask().getWorkerId() == slot.getIndex());
-    JobVersion stable = old.findVersion(old.job().getStableVersion());
+    JobVersion stable = old.findVersion(old.record().getStableVersion());
     if ((stable == null || stable.getRevision() != revision) && hasSlots(state, job)) {
       // The healthy task may have been stopped later in the step.
       assertThat(Iterables.concat(old.slots().toList(), job.slots().toList()))

@@ -128,7 +128,7 @@ class RolloutProgressTest {
     job.runSeconds(20);
 
     assertThat(Collections.frequency(job.listWorkerIds(), 1)).isEqualTo(4);
-    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
+    assertThat(job.getJob().record().getRebalanceSequence()).isZero();
   }
 
   private void rebalanceWithSurge(int oldWorkerCount) {
@@ -147,7 +147,7 @@ class RolloutProgressTest {
 
     assertThat(job.runSeconds(20)).isEqualTo(2);
     assertThat(job.listWorkerIds()).hasSize(2).contains(3);
-    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
+    assertThat(job.getJob().record().getRebalanceSequence()).isZero();
   }
 
   @Test
@@ -156,8 +156,8 @@ class RolloutProgressTest {
     job.runSeconds(20);
 
     assertThat(fixture.getState().getLastTaskId()).isEqualTo(2);
-    assertThat(job.getJob().job().getRebalanceSequence()).isNotZero();
-    assertThat(job.getJob().job().getBlockedReason()).contains("max_surge");
+    assertThat(job.getJob().record().getRebalanceSequence()).isNotZero();
+    assertThat(job.getJob().record().getBlockedReason()).contains("max_surge");
 
     spec.getUpdateBuilder().setMaxSurge(0);
     job.runRelease("v1");

@@ -36,7 +36,7 @@ class RolloutTest {
   }
 
   private Rollout getRollout() {
-    return fixture.getJob("job").job().getRollout();
+    return fixture.getJob("job").record().getRollout();
   }
 
   @Test

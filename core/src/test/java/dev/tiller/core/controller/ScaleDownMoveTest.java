@@ -26,7 +26,7 @@ class ScaleDownMoveTest {
     spec.getTaskBuilder().setCommand(0, "v2");
     fleet.reportHealth(fleet.getTask("web", 3), false);
     fleet.runJob(spec);
-    assertThat(fixture.getJob("web").job().getRollout().getStatus())
+    assertThat(fixture.getJob("web").record().getRollout().getStatus())
         .isEqualTo(Rollout.Status.AWAITING_PROMOTION);
 
     // The scale-down removes a canary, so the rollout awaits the budget to take another slot.
@@ -38,7 +38,7 @@ class ScaleDownMoveTest {
       fixture.runRound();
     }
 
-    assertThat(fixture.getJob("web").job().getRebalanceSequence()).isZero();
+    assertThat(fixture.getJob("web").record().getRebalanceSequence()).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
+import dev.tiller.core.jobs.FinishedJobs;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -17,8 +18,7 @@ import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Schedule.Overlap;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.reconcile.FinishedJobs;
-import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +34,7 @@ class ScheduleTest {
   private static final long MINUTE_MILLIS = 60_000;
 
   private final ControllerFixture fixture = new ControllerFixture();
-  private final long startMillis = fixture.tip.getWallMillis();
+  private final long startMillis = fixture.proposed.getWallMillis();
 
   @BeforeEach
   void registerWorker() {
@@ -51,7 +51,7 @@ class ScheduleTest {
   }
 
   private Job getRecord(String name) {
-    return fixture.getJob(name).job();
+    return fixture.getJob(name).record();
   }
 
   private String getLastChild(String templateName) {
@@ -81,7 +81,7 @@ class ScheduleTest {
   /** Returns the scheduled times of all children, in minutes since the start. */
   private List<Long> listLaunchMinutes() {
     return Streams.stream(fixture.getState().getJobs())
-        .map(job -> job.job().getScheduledAtMs())
+        .map(job -> job.record().getScheduledAtMs())
         .filter(millis -> millis != 0)
         .map(millis -> (millis - startMillis) / MINUTE_MILLIS)
         .sorted()

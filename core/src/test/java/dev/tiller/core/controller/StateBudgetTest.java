@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import dev.tiller.core.decision.JobVersions;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -26,8 +26,8 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -198,12 +198,13 @@ class StateBudgetTest {
 
     fixture.advanceBy(61_000);
     assertThat(fixture.getState().getJobCount()).isEqualTo(1);
-    assertThat(fixture.getJob("cron").job().getBlockedReason()).contains("skipped", "state budget");
+    assertThat(fixture.getJob("cron").record().getBlockedReason())
+        .contains("skipped", "state budget");
 
     fixture.controller.recordStateBudget(BUDGET_BYTES);
     fixture.advanceBy(61_000);
     assertThat(fixture.getState().getJobCount()).isEqualTo(2);
-    assertThat(fixture.getJob("cron").job().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("cron").record().getBlockedReason()).isEmpty();
   }
 
   @Test
@@ -255,9 +256,9 @@ class StateBudgetTest {
   }
 
   private static long computeCharge(JobSpec.Builder spec) {
-    Tip tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commitTransaction(JobVersions.writeSpec(tip, null, spec.build()));
-    return StateBudget.getChargeBytes(tip.getState());
+    ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
+    proposed.commitTransaction(JobVersions.writeSpec(proposed, null, spec.build()));
+    return StateBudget.getChargeBytes(proposed.getState());
   }
 
   @Test
@@ -266,7 +267,7 @@ class StateBudgetTest {
     fixture.putJob(dependency);
     fixture.stopJob("import", false);
     fixture.putJob(createSpec("plan", 1_500, 1).setType(JobType.BATCH).addDependsOn("import"));
-    assertThat(fixture.getJob("plan").job().getFailed()).isTrue();
+    assertThat(fixture.getJob("plan").record().getFailed()).isTrue();
     fixture.putJob(createSpec("other", 1_500, 2000));
     fixture.putJob(dependency);
 

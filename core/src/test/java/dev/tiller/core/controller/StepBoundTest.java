@@ -33,7 +33,7 @@ class StepBoundTest {
   @Test
   void creationOfATokenDeletesABoundedCountOfExpiredTokens() {
     var fixture = new ControllerFixture();
-    long expiresAtMs = fixture.tip.getWallMillis() + 1_000;
+    long expiresAtMs = fixture.proposed.getWallMillis() + 1_000;
     for (int index = 0; index < 600; index++) {
       putToken(fixture, "old" + index, expiresAtMs);
     }
@@ -375,18 +375,18 @@ class StepBoundTest {
   }
 
   private static void fillEntryWithRegistrations(ControllerFixture fixture) {
-    while (!fixture.tip.isEntryFull()) {
+    while (!fixture.proposed.isEntryFull()) {
       var info =
           WorkerInfo.newBuilder()
-              .setName("w" + fixture.tip.getState().getWorkers().size())
+              .setName("w" + fixture.proposed.getState().getWorkers().size())
               .setDatacenter("d".repeat(2_000));
       var batch =
           WorkerBatch.newBuilder()
               .addRegistrations(Registration.newBuilder().setInfo(info).setIncarnation(1));
-      int previousBytes = fixture.tip.getEntryBytes();
+      int previousBytes = fixture.proposed.getEntryBytes();
       fixture.controller.decideCommand(
           Command.newBuilder().setWorkerBatch(batch).build(), 1, fixture.getState().getSequence());
-      assertThat(fixture.tip.getEntryBytes()).isGreaterThan(previousBytes);
+      assertThat(fixture.proposed.getEntryBytes()).isGreaterThan(previousBytes);
     }
   }
 }

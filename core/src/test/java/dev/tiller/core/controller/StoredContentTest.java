@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.core.decision.JobVersions;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DispatchJob;
@@ -22,13 +22,13 @@ import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.ContentCheckpoint;
-import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.InvariantViolationException;
-import dev.tiller.core.state.ListMapper;
-import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.core.state.snapshot.ContentCheckpoint;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -72,7 +72,7 @@ class StoredContentTest {
   private int measureEntry(Command.Builder command) {
     assertThat(fixture.controller.decideCommand(command.build(), 1, Long.MAX_VALUE).getCode())
         .isEqualTo(Code.APPLIED);
-    Tip.Savepoint savepoint = fixture.tip.createSavepoint();
+    ProposedState.Savepoint savepoint = fixture.proposed.createSavepoint();
     fixture.runUntilSettled();
     return savepoint.entryBytes();
   }
@@ -114,7 +114,7 @@ class StoredContentTest {
     DispatchJob.Builder dispatch =
         DispatchJob.newBuilder().setName("template").addParameters(createVariable("REGION", "eu"));
     assertThat(measureEntry(Command.newBuilder().setDispatchJob(dispatch))).isLessThan(2_000);
-    assertThat(getSpec(fixture.getJob("template").job().getLastChild()).getTask())
+    assertThat(getSpec(fixture.getJob("template").record().getLastChild()).getTask())
         .isEqualTo(spec.getTaskBuilder().addEnv(0, createVariable("REGION", "eu")).build());
 
     byte[] snapshot = writeSnapshot(fixture.getState());
@@ -205,13 +205,13 @@ class StoredContentTest {
   @Test
   void writeWithMissingOrForgedContentIsRejected() {
     PackedSpec packed = PackedSpec.pack(createLargeSpec("job").build());
-    JobWrite.Builder write = JobVersions.writeSpec(fixture.tip, null, packed.spec());
-    assertThatThrownBy(() -> fixture.tip.commitTransaction(write))
+    JobWrite.Builder write = JobVersions.writeSpec(fixture.proposed, null, packed.spec());
+    assertThatThrownBy(() -> fixture.proposed.commitTransaction(write))
         .isInstanceOf(InvariantViolationException.class);
 
     write.addAllPutContents(packed.contents());
     write.getPutContentsBuilder(0).setData(ByteString.copyFromUtf8("other"));
-    assertThatThrownBy(() -> fixture.tip.commitTransaction(write))
+    assertThatThrownBy(() -> fixture.proposed.commitTransaction(write))
         .hasMessageContaining("has another hash");
   }
 

@@ -7,6 +7,7 @@ import static dev.tiller.core.model.Rollout.Status.RUNNING;
 import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.JobSpec;
@@ -14,7 +15,6 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,7 +129,7 @@ class SystemRolloutTest {
       fleet.reportEnds(Slots.getLiveTasks(fleet.getSlot(NAME, 0)), StopReason.START_FAILED);
       job.runSeconds(1);
     }
-    assertThat(job.getJob().job().getStableVersion()).isEqualTo(2);
+    assertThat(job.getJob().record().getStableVersion()).isEqualTo(2);
   }
 
   @Test
@@ -242,12 +242,12 @@ class SystemRolloutTest {
 
     assertThat(job.getStatus()).isEqualTo(RUNNING);
     assertThat(job.getRollout().getVersion()).isEqualTo(2);
-    assertThat(job.getJob().job().getBlockedReason()).contains("no ready worker");
+    assertThat(job.getJob().record().getBlockedReason()).contains("no ready worker");
 
     fleet.addWorkers(1, 1000, "dc1");
     job.runSeconds(20);
     assertThat(job.listCommands()).containsExactly(expectedCommand);
-    assertThat(job.getJob().job().getBlockedReason()).isEmpty();
+    assertThat(job.getJob().record().getBlockedReason()).isEmpty();
   }
 
   @ParameterizedTest
@@ -261,7 +261,7 @@ class SystemRolloutTest {
     }
     job.setDatacenter("dc*");
     job.submitRelease("v2");
-    long version = job.getJob().job().getVersion();
+    long version = job.getJob().record().getVersion();
 
     for (int second = 0; second < 20; second++) {
       fleet.reportEnds(
@@ -270,7 +270,7 @@ class SystemRolloutTest {
       fixture.advanceBy(1_000);
     }
 
-    assertThat(job.getJob().job().getStableVersion() == version).isEqualTo(expectsSuccess);
+    assertThat(job.getJob().record().getStableVersion() == version).isEqualTo(expectsSuccess);
     assertThat(job.getStatus()).isNotEqualTo(RUNNING);
   }
 

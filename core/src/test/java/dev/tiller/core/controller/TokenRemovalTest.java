@@ -14,7 +14,7 @@ import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -112,8 +112,8 @@ class TokenRemovalTest {
   void sweepRepeatsAStepWhoseEntryWasDropped() {
     deleteNamespace("team");
     fixture.advanceClock(1);
-    Entry dropped = fixture.tip.sealEntry();
-    fixture.tip.restartAt(fixture.getState());
+    Entry dropped = fixture.proposed.sealEntry();
+    fixture.proposed.restartAt(fixture.getState());
     fixture.controller.retryEntry(dropped);
 
     completeSweeps();
@@ -160,7 +160,7 @@ class TokenRemovalTest {
   void creationRemovesTheNameOnlyFromTokensOfFeatureLevel2() {
     // Such a token has no generation.
     var legacy = Token.newBuilder().setName("legacy").setHash("legacy").addNamespaces("future");
-    fixture.tip.commitTransaction(Transaction.newBuilder().addPutTokens(legacy).build());
+    fixture.proposed.commitTransaction(Transaction.newBuilder().addPutTokens(legacy).build());
     putToken("current", "future");
 
     putNamespace("future");

@@ -27,7 +27,7 @@ class TokenSecretReuseTest {
   @ParameterizedTest
   @ValueSource(strings = {"old", "new"})
   void secretOfAnExpiredTokenGivesAValidToken(String name) {
-    putToken("old", Token.Role.READ, fixture.tip.getWallMillis() + 1_000);
+    putToken("old", Token.Role.READ, fixture.proposed.getWallMillis() + 1_000);
     fixture.advanceBy(1_000);
 
     assertThat(putToken(name, Token.Role.READ, 0)).isEqualTo(Code.APPLIED);

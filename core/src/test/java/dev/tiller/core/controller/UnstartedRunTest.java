@@ -3,13 +3,13 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Schedule.Overlap;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.reconcile.Templates;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +42,7 @@ class UnstartedRunTest {
   }
 
   private Job getRecord(String name) {
-    return fixture.getJob(name).job();
+    return fixture.getJob(name).record();
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.model.AdoptVolume;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
@@ -28,7 +29,6 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.SlotVolumes;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,13 +68,14 @@ class VolumeIdentityTest {
         "w0", HeldVolume.newBuilder().setManifest(getManifest(0)).addMissingNames("data").build());
 
     assertThat(fixture.getTasks("db")).isEmpty();
-    assertThat(fixture.getJob("db").job().getBlockedReason()).contains("is missing on worker w0");
+    assertThat(fixture.getJob("db").record().getBlockedReason())
+        .contains("is missing on worker w0");
 
     reportVolumes("w0", getManifest(0));
 
     assertThat(fixture.getTasks("db")).hasSize(1);
     assertThat(getVolume()).isEqualTo(volume);
-    assertThat(fixture.getJob("db").job().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("db").record().getBlockedReason()).isEmpty();
   }
 
   @Test
@@ -103,7 +104,7 @@ class VolumeIdentityTest {
     spec.getTaskBuilder().removeVolumes(1);
     spec.getUpdateBuilder().setCanary(1);
     fixture.putJob(spec);
-    assertThat(fixture.getJob("db").job().getStableVersion()).isZero();
+    assertThat(fixture.getJob("db").record().getStableVersion()).isZero();
 
     submitReport(
         "w0", HeldVolume.newBuilder().setManifest(getManifest(0)).addMissingNames("cache").build());
@@ -122,7 +123,7 @@ class VolumeIdentityTest {
     fleet.runJob(spec);
     fixture.advanceBy(spec.getUpdate().getProgressDeadlineMs());
 
-    assertThat(fixture.getJob("db").job().getStableVersion()).isEqualTo(2);
+    assertThat(fixture.getJob("db").record().getStableVersion()).isEqualTo(2);
   }
 
   @Test
@@ -363,7 +364,7 @@ class VolumeIdentityTest {
   void forgottenIdReturnsOnlyFromThisCluster(boolean isOwn) {
     fixture.controller.recordHistory(0, 20_000);
     fixture.runUntilSettled();
-    long clusterId = fixture.tip.getState().getClusterInfo().getClusterId();
+    long clusterId = fixture.proposed.getState().getClusterInfo().getClusterId();
     forceRecovery();
 
     reportVolumes(
@@ -494,7 +495,8 @@ class VolumeIdentityTest {
   @Test
   void namespaceThatAnEarlierVersionDeletedPassesNoVolumeOn() {
     purgeJobOfNamespace();
-    fixture.tip.commitTransaction(Transaction.newBuilder().addDeletedNamespaces("team").build());
+    fixture.proposed.commitTransaction(
+        Transaction.newBuilder().addDeletedNamespaces("team").build());
 
     putNamespace();
 

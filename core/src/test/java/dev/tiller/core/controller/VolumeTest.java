@@ -3,6 +3,8 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.FinishedJobs;
+import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DeleteVolume;
@@ -12,8 +14,6 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.VolumeMount;
-import dev.tiller.core.reconcile.FinishedJobs;
-import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,8 @@ class VolumeTest {
     fixture.advanceBy(5_000);
     fleet.reportUntilSettled();
     assertThat(fleet.getHealthyIndexes("db")).containsExactly(1);
-    assertThat(fixture.getJob("db").job().getBlockedReason()).contains("volumes pin", "draining");
+    assertThat(fixture.getJob("db").record().getBlockedReason())
+        .contains("volumes pin", "draining");
   }
 
   @Test

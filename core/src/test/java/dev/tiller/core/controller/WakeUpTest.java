@@ -153,7 +153,7 @@ class WakeUpTest {
     snapshots.add(fixture.getState());
     ClusterState snapshot = snapshots.get(Math.max(0, snapshots.size() - 1 - lag));
     for (Evaluation evaluation : fixture.evaluations) {
-      delayedPlans.add(planner.createPlan(snapshot, evaluation, fixture.tip.getNowNanos()));
+      delayedPlans.add(planner.createPlan(snapshot, evaluation, fixture.proposed.getNowNanos()));
     }
     fixture.evaluations.clear();
     Collections.shuffle(delayedPlans, random);

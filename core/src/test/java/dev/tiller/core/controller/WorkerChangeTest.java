@@ -3,7 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Command;
@@ -62,13 +62,13 @@ class WorkerChangeTest {
           fleet.submitJob(createSpec("job", 0, 100).setType(JobType.SYSTEM));
         });
     queueCommands(
-        () -> fixture.tip.getState().findWorker(0).getSlotCount() > 0, () -> cancelDrain(1));
+        () -> fixture.proposed.getState().findWorker(0).getSlotCount() > 0, () -> cancelDrain(1));
 
     fixture.runRound();
     assertThat(fleet.getWorker(1).isDraining()).isFalse();
     fixture.runUntilSettled();
 
-    assertThat(fixture.getJob("job").job().getBlockedReason()).contains("lack the CPU");
+    assertThat(fixture.getJob("job").record().getBlockedReason()).contains("lack the CPU");
   }
 
   @Test

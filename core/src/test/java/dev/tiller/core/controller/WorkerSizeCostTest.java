@@ -67,12 +67,12 @@ class WorkerSizeCostTest {
 
     fleet.submitJob(createSpecWithPorts("second", 64));
     for (int round = 0;
-        round < 10 && fleet.fixture.tip.getState().findJob("second").slots().size() == 0;
+        round < 10 && fleet.fixture.proposed.getState().findJob("second").slots().size() == 0;
         round++) {
       fleet.fixture.controller.scheduleJobs();
     }
 
-    assertThat(fleet.fixture.tip.getState().findJob("second").slots().size()).isBetween(1, 8);
+    assertThat(fleet.fixture.proposed.getState().findJob("second").slots().size()).isBetween(1, 8);
     fleet.reportUntilSettled();
     assertThat(fleet.getHealthyIndexes("second")).hasSize(64);
   }

@@ -3,7 +3,7 @@ package dev.tiller.core.leases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -187,7 +187,7 @@ class PreemptionTest {
   private boolean isPreemptible(AssignedSlot slot, int priorityLimit) {
     JobState job = state.findJob(slot.jobName());
     return getPriority(slot) < priorityLimit
-        && job.job().getQuarantineReason().isEmpty()
+        && job.record().getQuarantineReason().isEmpty()
         && !Slots.isStopping(slot.slot().getTask());
   }
 

@@ -8,6 +8,8 @@ import dev.tiller.core.controller.ControllerFixture;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.apply.TransactionApplier;
+import dev.tiller.core.state.scrub.Scrubber;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +57,7 @@ class DerivedRecordsTest {
               damaged.withJob(
                   new JobState(
                       db.name(),
-                      db.job(),
+                      db.record(),
                       db.versions(),
                       db.slots(),
                       db.storedSummary(),
@@ -66,7 +68,7 @@ class DerivedRecordsTest {
               damaged.withJob(
                   new JobState(
                       db.name(),
-                      db.job(),
+                      db.record(),
                       db.versions(),
                       db.slots(),
                       db.storedSummary(),

@@ -3,6 +3,7 @@ package dev.tiller.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

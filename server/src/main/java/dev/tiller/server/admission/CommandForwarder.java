@@ -1,5 +1,6 @@
 package dev.tiller.server.admission;
 
+import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Command;
@@ -16,12 +17,11 @@ import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
-import dev.tiller.server.leader.EarlyPlanner;
-import dev.tiller.server.leader.MembershipChanges;
-import dev.tiller.server.replica.NodeContext;
-import dev.tiller.server.replica.ServerEnvironment;
-import dev.tiller.server.replica.ServerEnvironment.Component;
-import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.context.NodeContext;
+import dev.tiller.server.context.ServerEnvironment;
+import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Stage;
+import dev.tiller.server.planning.EarlyPlanner;
 import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ public final class CommandForwarder {
       this.completion = completion;
       this.receivedNanos = receivedNanos;
       this.timeoutNanos =
-          MembershipChanges.isMembershipCommand(message.getCommand())
+          Commands.isMembershipCommand(message.getCommand())
               ? Timeouts.MEMBERSHIP_COMMAND_NANOS
               : Timeouts.COMMAND_NANOS;
     }
@@ -186,7 +186,7 @@ public final class CommandForwarder {
       Command command = pending.message.getCommand();
       if (command.getRemoveServer().getServerId() == context.serverId()) {
         completeCommand(pending, Results.APPLIED, 0);
-      } else if (MembershipChanges.isMembershipCommand(command)) {
+      } else if (Commands.isMembershipCommand(command)) {
         pending.shortenTimeout("this server is no longer a member");
       }
     }
@@ -195,7 +195,7 @@ public final class CommandForwarder {
   /** A server that was removed without learning of it only sees that its peers fall silent. */
   public void abandonMembershipCommands() {
     for (Pending pending : pendingById.values()) {
-      if (MembershipChanges.isMembershipCommand(pending.message.getCommand())) {
+      if (Commands.isMembershipCommand(pending.message.getCommand())) {
         pending.shortenTimeout("this server has no quorum");
       }
     }
@@ -330,7 +330,7 @@ public final class CommandForwarder {
             ? timeouts.computeProgressTimeoutNanos(pending.timeoutNanos)
             : pending.timeoutNanos;
     return nowNanos - pending.acceptance.nanos() >= timeoutNanos
-        || (MembershipChanges.isMembershipCommand(pending.message.getCommand())
+        || (Commands.isMembershipCommand(pending.message.getCommand())
             && !pending.acceptance.isClientWaiting().getAsBoolean());
   }
 

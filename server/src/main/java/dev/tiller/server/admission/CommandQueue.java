@@ -5,8 +5,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import dev.tiller.core.commands.CommandConditions;
-import dev.tiller.core.commands.Commands;
+import dev.tiller.core.controller.commands.CommandConditions;
+import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.fairness.FairQueue;
 import dev.tiller.core.fairness.Flow;
@@ -84,7 +84,7 @@ public final class CommandQueue {
   private long serviceNanos;
 
   /**
-   * @param stateSupplier returns the tip's state
+   * @param stateSupplier returns the proposed state's state
    * @param onReady gets the flow of each command that becomes ready
    */
   public CommandQueue(

@@ -4,7 +4,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.ReadBarrier;
 import dev.tiller.server.config.Timeouts;
-import dev.tiller.server.replica.NodeContext;
+import dev.tiller.server.context.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,8 +2,8 @@ package dev.tiller.server.admission;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tiller.core.commands.CommandConditions;
-import dev.tiller.core.commands.Commands;
+import dev.tiller.core.controller.commands.CommandConditions;
+import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Command;

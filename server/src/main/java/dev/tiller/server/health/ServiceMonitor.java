@@ -45,7 +45,7 @@ public final class ServiceMonitor {
     suspendedNanos = nowNanos;
   }
 
-  boolean mayAttest(long nowNanos) {
+  public boolean mayAttest(long nowNanos) {
     return nowNanos - suspendedNanos >= Timeouts.RECONNECT_GRACE_NANOS;
   }
 }

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds out whether a task's lease is too short to outlast two leaders' usual stall timeouts. */
-final class ShortLeaseTracker {
+public final class ShortLeaseTracker {
   private static final int MIN_LONG_LEASE_MILLIS = 2 * Leases.MIN_LEASE_MILLIS;
 
   /** The jobs that have a version with a short lease. */
@@ -20,7 +20,7 @@ final class ShortLeaseTracker {
 
   /** Its cost follows the number of changed jobs. */
   @SuppressWarnings("ReferenceEquality")
-  void updateState(ClusterState newState) {
+  public void updateState(ClusterState newState) {
     newState.forEachChangedJob(
         state,
         (oldJob, job) -> {
@@ -43,7 +43,7 @@ final class ShortLeaseTracker {
   }
 
   /** Visits the slots of the jobs that have or had a short lease. */
-  boolean hasShortLeaseTask() {
+  public boolean hasShortLeaseTask() {
     return jobNames.stream()
         .map(state::findJob)
         .flatMap(job -> job == null ? Stream.empty() : job.slots().toList().stream())

@@ -21,13 +21,13 @@ import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
 import dev.tiller.server.http.endpoints.VolumeEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
+import dev.tiller.server.http.limits.RequestLimits;
 import dev.tiller.server.http.routing.OpenApiDocument;
-import dev.tiller.server.http.routing.RequestLimits;
 import dev.tiller.server.http.routing.RequestResources;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.routing.Router;
 import dev.tiller.server.network.TaskLogSource;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -141,7 +141,7 @@ public final class HttpApiServer implements AutoCloseable {
         RequestResources.EXPIRY_INTERVAL_MILLIS,
         _ -> {
           resources.expireWaiters();
-          resources.keyHorizon.recordState(node.getLocalState());
+          resources.idempotencyRetention.recordState(node.getLocalState());
         });
     events = new EventEndpoints(node);
     var sampler = new ActivitySampler(node);

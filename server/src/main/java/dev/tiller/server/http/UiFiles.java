@@ -1,7 +1,7 @@
 package dev.tiller.server.http;
 
 import com.google.common.io.Files;
-import dev.tiller.server.http.routing.Content;
+import dev.tiller.server.http.messages.Content;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

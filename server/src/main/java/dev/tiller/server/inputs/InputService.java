@@ -6,7 +6,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.server.concurrent.CoalescedTask;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.util.ArrayList;
 import java.util.HashMap;

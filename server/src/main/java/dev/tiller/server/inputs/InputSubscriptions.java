@@ -285,7 +285,7 @@ final class InputSubscriptions {
         JobState job = state.findJob(group.revision.jobName());
         if (job != null && !rendering.digest().equals(group.digest)) {
           group.digest = rendering.digest();
-          group.changeVersion = job.job().getVersion();
+          group.changeVersion = job.record().getVersion();
         }
       }
       (small ? smallQueue : largeQueue)

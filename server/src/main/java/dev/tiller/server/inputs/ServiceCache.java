@@ -115,6 +115,6 @@ final class ServiceCache {
   }
 
   private static boolean isSameRun(JobState first, JobState second) {
-    return first.job().getRunId() == second.job().getRunId();
+    return first.record().getRunId() == second.record().getRunId();
   }
 }

@@ -74,7 +74,7 @@ final class ServiceListing {
 
   /** Returns whether either list, or {@link #lacksAddress}, has changed. */
   boolean updateAddresses(Discovery discovery, JobState updatedJob, long nowNanos) {
-    if (updatedJob.job().getVersion() != job.job().getVersion()) {
+    if (updatedJob.record().getVersion() != job.record().getVersion()) {
       inRestartCycle = null;
     }
     job = updatedJob;
@@ -134,7 +134,7 @@ final class ServiceListing {
     if (entriesBySlot == null) {
       firstListedNanos = nowNanos;
       for (Slot slot : job.slots().toList()) {
-        if (job.job().getStableVersion() != 0
+        if (job.record().getStableVersion() != 0
             || slot.hasLastEnd()
             || Slots.isStopping(slot.getTask())) {
           unobservedSlotIndexes.add(slot.getIndex());
@@ -182,11 +182,12 @@ final class ServiceListing {
   private @Nullable Entry inferEntry(
       Discovery discovery, Slot slot, boolean noneHealthy, long nowNanos) {
     boolean isRolling =
-        job.job().getRollout().getStatus() == Rollout.Status.RUNNING && slot.getFailureCount() == 0;
+        job.record().getRollout().getStatus() == Rollout.Status.RUNNING
+            && slot.getFailureCount() == 0;
     TaskAddress address =
         slot.hasTask() ? findAddress(discovery, slot) : findStaticAddress(discovery, slot);
     if (address == null
-        || job.job().getStableVersion() == 0
+        || job.record().getStableVersion() == 0
         || !(noneHealthy || isRolling || isReplacement(slot.getTask().getStopReason()))) {
       return null;
     }
@@ -221,7 +222,7 @@ final class ServiceListing {
     }
     return address.taskId() == entry.servingTaskId()
         ? isReplacement(slot.getTask().getStopReason())
-        : job.job().getRollout().getStatus() != Rollout.Status.FAILED;
+        : job.record().getRollout().getStatus() != Rollout.Status.FAILED;
   }
 
   /** With {@code max_surge}, each restart of a cycle would otherwise cause the next. */
@@ -245,7 +246,7 @@ final class ServiceListing {
 
   private boolean isRegularSlot(int slotIndex) {
     JobType type = job.getSpec().getType();
-    return !job.job().getStopped()
+    return !job.record().getStopped()
         && (type == JobType.SYSTEM
             || (type == JobType.SERVICE && slotIndex < job.getSpec().getCount()));
   }

@@ -13,7 +13,7 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -88,7 +88,7 @@ final class StaleTasks {
                   .setRestartJob(
                       RestartJob.newBuilder()
                           .setName(job.name())
-                          .setExpectedVersion(job.job().getVersion()))
+                          .setExpectedVersion(job.record().getVersion()))
                   .build());
     }
   }
@@ -97,7 +97,7 @@ final class StaleTasks {
   static boolean needsRestart(JobState job, Task newestTask, InputSubscriptions subscriptions) {
     return !Slots.isStopping(newestTask)
         && newestTask.getRevision() == job.getCurrentVersion().getRevision()
-        && job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED
+        && job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
         && !hasRevertedRestart(
             job, subscriptions.getChangeVersion(job.name(), newestTask.getRevision()));
   }
@@ -107,7 +107,7 @@ final class StaleTasks {
    * slot, its revert succeeds with the stale tasks.
    */
   private static boolean hasRevertedRestart(JobState job, long changeVersion) {
-    JobVersion failed = job.findVersion(job.job().getRollout().getFailedVersion());
+    JobVersion failed = job.findVersion(job.record().getRollout().getFailedVersion());
     return failed != null
         && failed.getVersion() > changeVersion
         && failed.getSpec().getRestartId() == failed.getVersion();

@@ -1,6 +1,6 @@
 package dev.tiller.server.jvm;
 
-import dev.tiller.core.state.ListMapper;
+import dev.tiller.core.state.collections.ListMapper;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;

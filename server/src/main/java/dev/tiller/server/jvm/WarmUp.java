@@ -11,7 +11,7 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.views.JobViews;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecParser;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,12 +1,12 @@
 package dev.tiller.server.leader;
 
 import dev.tiller.core.model.Evaluation;
-import dev.tiller.core.placement.PlannerPool;
+import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.protocol.wire.Evaluations;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.context.NodeContext;
+import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.server.health.PeerTable;
-import dev.tiller.server.replica.NodeContext;
-import dev.tiller.server.replica.ServerEnvironment.Component;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,10 @@ package dev.tiller.server.leader;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.controller.Controller;
+import dev.tiller.core.controller.queue.WorkQueue;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
-import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
-import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.fairness.ShareMeters.Resource;
@@ -96,15 +96,15 @@ final class CommandRounds {
     public void run() {
       boolean hasBacklog = work.countSmallSteps(flow) > BACKLOG_STEP_COUNT;
       long costLimit =
-          Work.readCost(tip) + (hasBacklog ? COST_PER_BACKLOG_TURN : WorkQueue.COST_PER_TURN);
-      while (isReady() && Work.readCost(tip) < costLimit && !tip.isEntryFull()) {
+          Work.readCost(proposed) + (hasBacklog ? COST_PER_BACKLOG_TURN : WorkQueue.COST_PER_TURN);
+      while (isReady() && Work.readCost(proposed) < costLimit && !proposed.isEntryFull()) {
         QueuedCommand queued = userCommands.pollCommand(flow);
         if (queued == null) {
           break;
         }
-        int startBytes = tip.getEntryBytes();
+        int startBytes = proposed.getEntryBytes();
         decideCommand(queued);
-        recordBytes(flow, tip.getEntryBytes() - startBytes);
+        recordBytes(flow, proposed.getEntryBytes() - startBytes);
       }
       if (userCommands.hasReadyCommand(flow)) {
         work.addTask(flow, this);
@@ -151,7 +151,7 @@ final class CommandRounds {
           CommandResult.Code.OVERLOADED,
           "the token has more writes waiting than its share of the leader can serve");
 
-  private final Tip tip;
+  private final ProposedState proposed;
   private final Controller controller;
   private final LatenessCheck lateness;
   private final WorkQueue work;
@@ -172,17 +172,17 @@ final class CommandRounds {
 
   /** A result that {@code onDecided} gets holds only if the open entry applies. */
   CommandRounds(
-      Tip tip,
+      ProposedState proposed,
       Controller controller,
       LatenessCheck lateness,
       ShareMeters meters,
       BiConsumer<QueuedCommand, CommandResult> onDecided) {
-    this.tip = tip;
+    this.proposed = proposed;
     this.controller = controller;
     this.lateness = lateness;
     this.work = controller.getWorkQueue();
     this.onDecided = onDecided;
-    this.userCommands = new CommandQueue(tip::getState, meters, this::queueTurn);
+    this.userCommands = new CommandQueue(proposed::getState, meters, this::queueTurn);
   }
 
   void addCommand(QueuedCommand queued) {
@@ -207,11 +207,11 @@ final class CommandRounds {
   /** Starts the timing of the open entry. The caller seals and proposes it next. */
   void recordProposal() {
     if (largeWrites.isEmpty()) {
-      latency.startSample(tip.getSequence(), tip.getNowNanos());
+      latency.startSample(proposed.getSequence(), proposed.getNowNanos());
     }
     for (LargeWrite write : largeWrites) {
-      if (write.sequence >= tip.getSequence()) {
-        write.proposedNanos = tip.getNowNanos();
+      if (write.sequence >= proposed.getSequence()) {
+        write.proposedNanos = proposed.getNowNanos();
       }
     }
   }
@@ -226,7 +226,8 @@ final class CommandRounds {
     if (byteCount >= LARGE_COMMAND_BYTES) {
       largeByteCount += byteCount;
       largeWrites.add(
-          new LargeWrite(flow, tip.getSequence(), byteCount, tip.getNowNanos(), largeByteCount));
+          new LargeWrite(
+              flow, proposed.getSequence(), byteCount, proposed.getNowNanos(), largeByteCount));
       largeWriteFlows.add(flow);
     }
   }
@@ -240,13 +241,13 @@ final class CommandRounds {
   private void releaseLargeWrites(long oldestSequence, LongPredicate isAppliedByFollowers) {
     for (LargeWrite write : largeWrites) {
       if (write.sequence < oldestSequence && write.commitNanos < 0) {
-        write.commitNanos = tip.getNowNanos() - write.proposedNanos;
-        write.lastSequence = tip.getSequence() - 1;
+        write.commitNanos = proposed.getNowNanos() - write.proposedNanos;
+        write.lastSequence = proposed.getSequence() - 1;
       }
     }
     while (!largeWrites.isEmpty() && largeWrites.element().sequence < oldestSequence) {
       LargeWrite write = largeWrites.element();
-      long elapsedNanos = tip.getNowNanos() - write.proposedNanos;
+      long elapsedNanos = proposed.getNowNanos() - write.proposedNanos;
       if (write.commitNanos - latency.getLatencyNanos() >= SLOW_TRANSFER_NANOS
           && elapsedNanos < 3 * write.commitNanos
           && !isAppliedByFollowers.test(write.lastSequence)) {
@@ -258,7 +259,7 @@ final class CommandRounds {
       largeByteLimit = computeByteLimit(write, elapsedNanos);
       // After a faster commit the limit grows whatever the latency is.
       isLatencyProbeDue |=
-          elapsedNanos >= TARGET_TRANSFER_NANOS / 2 && latency.isStale(tip.getNowNanos());
+          elapsedNanos >= TARGET_TRANSFER_NANOS / 2 && latency.isStale(proposed.getNowNanos());
     }
   }
 
@@ -287,19 +288,19 @@ final class CommandRounds {
    * oldestSequence} are no longer in flight.
    */
   boolean runRound(long oldestSequence, LongPredicate isAppliedByFollowers) {
-    if (latency.finishSample(oldestSequence, tip.getNowNanos())) {
+    if (latency.finishSample(oldestSequence, proposed.getNowNanos())) {
       isLatencyProbeDue = false;
     }
     releaseLargeWrites(oldestSequence, isAppliedByFollowers);
-    long workLimit = tip.getWork() + URGENT_WORK_PER_ROUND;
-    while (tip.getWork() < workLimit && !tip.isEntryFull()) {
-      QueuedCommand queued = urgentCommands.pollCommand(tip.getNowNanos());
+    long workLimit = proposed.getWork() + URGENT_WORK_PER_ROUND;
+    while (proposed.getWork() < workLimit && !proposed.isEntryFull()) {
+      QueuedCommand queued = urgentCommands.pollCommand(proposed.getNowNanos());
       if (queued == null) {
         break;
       }
       decideCommand(queued);
     }
-    userCommands.advanceTime(tip.getNowNanos());
+    userCommands.advanceTime(proposed.getNowNanos());
     boolean moreWork = controller.scheduleJobs();
     answerRefusals();
     return moreWork || !urgentCommands.isEmpty();
@@ -311,7 +312,7 @@ final class CommandRounds {
         queued != null;
         queued = userCommands.pollRefusal()) {
       var key = queued.message().getCommand().getIdempotencyKey();
-      if (tip.getState().findIdempotencyRecord(key) == null) {
+      if (proposed.getState().findIdempotencyRecord(key) == null) {
         onDecided.accept(queued, OVERLOADED);
       } else {
         decideCommand(queued);
@@ -326,7 +327,7 @@ final class CommandRounds {
             message.getCommand(),
             queued.originId(),
             message.getAcceptedSequence(),
-            lateness.isLate(message, tip.getNowNanos()));
+            lateness.isLate(message, proposed.getNowNanos()));
     if (message.hasEarlyPlan() && result.getCode() == CommandResult.Code.APPLIED) {
       controller.addEarlyPlan(queued.originId(), message.getEarlyPlan());
     }

@@ -4,8 +4,8 @@ import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.LargeTransfer;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.context.NodeContext;
 import dev.tiller.server.health.PeerTable;
-import dev.tiller.server.replica.NodeContext;
 
 /**
  * Tells all servers while the leader replicates large commands. On slow links its heartbeats wait

@@ -2,16 +2,17 @@ package dev.tiller.server.leader;
 
 import dev.tiller.client.TokenBucket;
 import dev.tiller.core.controller.Controller;
+import dev.tiller.core.controller.commands.Commands;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.SealedEntry;
-import dev.tiller.core.decision.Tip;
 import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
@@ -22,10 +23,10 @@ import dev.tiller.protocol.wire.Plans;
 import dev.tiller.server.admission.QueuedCommand;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.context.NodeContext;
+import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Stage;
 import dev.tiller.server.health.PeerTable;
-import dev.tiller.server.replica.NodeContext;
-import dev.tiller.server.replica.ServerEnvironment.Component;
-import dev.tiller.server.replica.ServerEnvironment.Stage;
 import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class Leadership {
   private final NodeContext context;
   private final PeerTable peers;
   private final long epoch;
-  private final Tip tip;
+  private final ProposedState proposed;
   private final CaughtUpPlanners planners;
   private final Controller controller;
   private final MembershipChanges membershipChanges;
@@ -79,8 +80,8 @@ public final class Leadership {
     this.context = context;
     this.epoch = epoch;
     this.peers = peers;
-    this.tip = new Tip(applied, context.serverId(), term);
-    tip.deferHashes();
+    this.proposed = new ProposedState(applied, context.serverId(), term);
+    proposed.deferHashes();
     this.encoder =
         new EntryEncoder(
             context.environment().getExecutor(Component.ENCODER),
@@ -92,7 +93,7 @@ public final class Leadership {
         new CaughtUpPlanners(context, peers, term, applied.getSequence(), roundTask::scheduleRun);
     this.controller =
         new Controller(
-            tip,
+            proposed,
             planners,
             context.random().split(),
             context.counters().controller,
@@ -105,16 +106,17 @@ public final class Leadership {
           applied.getClusterInfo().getMembersList(), FeatureLevels.MIN_WRITTEN);
     }
     this.commandRounds =
-        new CommandRounds(tip, controller, lateness, context.counters().shares, this::addDecision);
+        new CommandRounds(
+            proposed, controller, lateness, context.counters().shares, this::addDecision);
     this.transferAnnouncer = new LargeTransferAnnouncer(context, peers);
-    this.membershipChanges = new MembershipChanges(context, peers, lateness, tip, term);
+    this.membershipChanges = new MembershipChanges(context, peers, lateness, proposed, term);
     this.holdPacer = new TokenBucket(Timeouts.RETRY_NANOS, 1, context.readNanos());
     this.entryPacer = new TokenBucket(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     roundTask.scheduleRun();
   }
 
   public long getTerm() {
-    return tip.getTerm();
+    return proposed.getTerm();
   }
 
   public Controller getController() {
@@ -139,7 +141,7 @@ public final class Leadership {
     }
     long nowNanos = context.readNanos();
     for (ForwardedCommand message : commands.getCommandsList()) {
-      if (MembershipChanges.isMembershipCommand(message.getCommand())) {
+      if (Commands.isMembershipCommand(message.getCommand())) {
         membershipChanges.executeCommand(originId, message);
       } else {
         commandRounds.addCommand(new QueuedCommand(originId, message, nowNanos));
@@ -156,13 +158,13 @@ public final class Leadership {
   }
 
   public void commitTransaction(Function<ClusterState, Transaction> function) {
-    tip.commitTransaction(function.apply(tip.getState()));
+    proposed.commitTransaction(function.apply(proposed.getState()));
     roundTask.scheduleRun();
   }
 
   public void handleTimers(Supplier<List<Attestation>> attestations) {
     setTime();
-    if (!tip.isEntryFull()) {
+    if (!proposed.isEntryFull()) {
       controller.recordClusterInfo(peers.getMembers(), getCommonFeatureLevel());
       restartHoldIfDue();
       controller.handleTimers(attestations);
@@ -179,7 +181,7 @@ public final class Leadership {
         context.getLog().getStatus().hearsForkedLeader()
             || peers.countPeers(PeerStatus::getHearsForkedLeader, nowNanos) > 0;
     if (isForkedLeaderHeard && holdPacer.tryAcquire(nowNanos)) {
-      Epochs.restartHold(tip);
+      Epochs.restartHold(proposed);
     }
   }
 
@@ -209,7 +211,10 @@ public final class Leadership {
     return predicted;
   }
 
-  /** Resets the tip if {@code outcome}, which was not predicted, breaks the chain in flight. */
+  /**
+   * Resets the proposed state if {@code outcome}, which was not predicted, breaks the chain in
+   * flight.
+   */
   public void handleUnpredictedOutcome(EntryApplier.Outcome outcome) {
     boolean breaksChain =
         switch (outcome) {
@@ -224,8 +229,8 @@ public final class Leadership {
     if (!breaksChain) {
       return;
     }
-    Entry openEntry = tip.sealDraft().getDraft();
-    tip.restartAt(outcome.state());
+    Entry openEntry = proposed.sealDraft().getDraft();
+    proposed.restartAt(outcome.state());
     recordHistory();
     sendDecisions(openEntry);
     inFlight.forEach(proposal -> controller.retryEntry(proposal.getDraft()));
@@ -236,9 +241,11 @@ public final class Leadership {
     roundTask.scheduleRun();
   }
 
-  /** Applies a change that is outside the log to the tip and to every predicted state. */
+  /**
+   * Applies a change that is outside the log to the proposed state and to every predicted state.
+   */
   public void transformStates(UnaryOperator<ClusterState> function) {
-    tip.transformState(function);
+    proposed.transformState(function);
     inFlight.forEach(proposal -> proposal.transformState(function));
     roundTask.scheduleRun();
   }
@@ -249,23 +256,25 @@ public final class Leadership {
     }
     setTime();
     boolean moreWork = true;
-    if (!tip.isEntryFull()) {
+    if (!proposed.isEntryFull()) {
       moreWork =
           commandRounds.runRound(
-              inFlight.isEmpty() ? tip.getSequence() : inFlight.element().getDraft().getSequence(),
+              inFlight.isEmpty()
+                  ? proposed.getSequence()
+                  : inFlight.element().getDraft().getSequence(),
               this::isAppliedByFollowers);
     }
     transferAnnouncer.announceIfDue(commandRounds.getLargeByteCount());
     mustPropose |= inFlight.isEmpty() && commandRounds.needsLatencyProbe();
-    int limit = tip.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
+    int limit = proposed.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
     if (inFlight.size() < limit
-        && (mustPropose || tip.hasTransactions() || !decisionsByOrigin.isEmpty())
-        && (tip.isEntryFull() || entryPacer.tryAcquire(context.readNanos()))) {
+        && (mustPropose || proposed.hasTransactions() || !decisionsByOrigin.isEmpty())
+        && (proposed.isEntryFull() || entryPacer.tryAcquire(context.readNanos()))) {
       proposeEntry();
       // Bulk work may have waited for the next entry.
       moreWork = true;
     }
-    if (moreWork && !tip.isEntryFull()) {
+    if (moreWork && !proposed.isEntryFull()) {
       roundTask.scheduleRun();
     }
   }
@@ -286,13 +295,13 @@ public final class Leadership {
   private void proposeEntry() {
     mustPropose = false;
     proposedNanos = context.readNanos();
-    int byteCount = tip.getEntryBytes();
+    int byteCount = proposed.getEntryBytes();
     commandRounds.recordProposal();
-    SealedEntry sealed = tip.sealDraft();
+    SealedEntry sealed = proposed.sealDraft();
     Entry entry = sealed.getDraft();
-    Proposal proposal = new Proposal(sealed, tip.getState(), proposedNanos);
+    Proposal proposal = new Proposal(sealed, proposed.getState(), proposedNanos);
     inFlight.add(proposal);
-    Hop.PROPOSED.recordNumbers(tip.getState().getLastTaskId(), entry.getSequence());
+    Hop.PROPOSED.recordNumbers(proposed.getState().getLastTaskId(), entry.getSequence());
     encoder.encodeProposal(proposal, byteCount);
     sendDecisions(entry);
   }
@@ -312,7 +321,7 @@ public final class Leadership {
 
   private void setTime() {
     long nowNanos = context.readNanos();
-    tip.setTime(
+    proposed.setTime(
         nowNanos, peers.correctLeaderWallMillis(context.environment().readWallMillis(), nowNanos));
   }
 }

@@ -1,8 +1,8 @@
 package dev.tiller.server.leader;
 
-import dev.tiller.core.commands.MembershipRequests;
+import dev.tiller.core.controller.commands.MembershipRequests;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
-import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -16,9 +16,9 @@ import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
-import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.context.NodeContext;
 import dev.tiller.server.health.PeerTable;
-import dev.tiller.server.replica.NodeContext;
+import dev.tiller.server.log.driver.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -40,7 +40,7 @@ public final class MembershipChanges {
   private final NodeContext context;
   private final PeerTable peers;
   private final LatenessCheck lateness;
-  private final Tip tip;
+  private final ProposedState proposed;
   private final long term;
 
   /** The latest copy of each command, in the order of the first copies. */
@@ -55,16 +55,16 @@ public final class MembershipChanges {
   private boolean isBusy;
 
   MembershipChanges(
-      NodeContext context, PeerTable peers, LatenessCheck lateness, Tip tip, long term) {
-    this.tip = tip;
+      NodeContext context,
+      PeerTable peers,
+      LatenessCheck lateness,
+      ProposedState proposed,
+      long term) {
+    this.proposed = proposed;
     this.lateness = lateness;
     this.term = term;
     this.context = context;
     this.peers = peers;
-  }
-
-  public static boolean isMembershipCommand(Command command) {
-    return command.hasAddServer() || command.hasRemoveServer() || command.hasTransferLeader();
   }
 
   /**
@@ -116,7 +116,7 @@ public final class MembershipChanges {
     finishCommand(
         switch (finished.outcome()) {
           case APPLIED -> command.hasTransferLeader() ? null : Results.APPLIED;
-          case UNCHANGED -> MembershipRequests.getSatisfiedResult(tip, command);
+          case UNCHANGED -> MembershipRequests.getSatisfiedResult(proposed, command);
           case REFUSED -> Results.createError(Code.CONFLICT, "%s", finished.detail());
           case NOT_LEADER -> null;
         });
@@ -159,7 +159,7 @@ public final class MembershipChanges {
       return Results.LATE;
     }
     Command command = message.getCommand();
-    CommandResult repeatResult = MembershipRequests.findResult(tip, command);
+    CommandResult repeatResult = MembershipRequests.findResult(proposed, command);
     if (repeatResult != null) {
       return repeatResult;
     }
@@ -224,7 +224,7 @@ public final class MembershipChanges {
           member.getId(),
           Peers.formatAddress(member),
           member.getVoter(),
-          FeatureLevels.getLevel(tip.getState()));
+          FeatureLevels.getLevel(proposed.getState()));
     }
     if (command.hasRemoveServer()) {
       return new Operation.RemoveServer(command.getRemoveServer().getServerId());

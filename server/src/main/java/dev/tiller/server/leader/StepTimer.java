@@ -1,8 +1,8 @@
 package dev.tiller.server.leader;
 
-import dev.tiller.core.decision.StepKind;
-import dev.tiller.core.decision.StepListener;
-import dev.tiller.server.replica.ServerEnvironment;
+import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.controller.queue.StepListener;
+import dev.tiller.server.context.ServerEnvironment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

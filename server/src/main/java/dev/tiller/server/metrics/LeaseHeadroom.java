@@ -5,7 +5,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.server.apply.ApplyTimeline;
+import dev.tiller.server.replica.ApplyTimeline;
 import java.util.Map;
 import java.util.NavigableMap;
 

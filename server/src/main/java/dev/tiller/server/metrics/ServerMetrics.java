@@ -1,18 +1,18 @@
 package dev.tiller.server.metrics;
 
 import com.google.common.collect.Maps;
+import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.protocol.wire.PeerStatus;
-import dev.tiller.server.consensus.ReplicatedLog;
-import dev.tiller.server.replica.NodeCounters;
-import dev.tiller.server.replica.NodeStatus;
-import dev.tiller.server.replica.ServerEnvironment.Component;
-import dev.tiller.server.replica.ServerEnvironment.Stage;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.context.NodeCounters;
+import dev.tiller.server.context.NodeStatus;
+import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Stage;
+import dev.tiller.server.log.driver.ReplicatedLog;
+import dev.tiller.server.node.ServerNode;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;

@@ -3,8 +3,8 @@ package dev.tiller.server.metrics;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.CaseFormat;
-import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
-import dev.tiller.server.replica.NodeStatus;
+import dev.tiller.server.context.NodeStatus;
+import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;

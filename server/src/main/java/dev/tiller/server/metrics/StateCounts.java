@@ -3,9 +3,9 @@ package dev.tiller.server.metrics;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.client.model.JobStatus;
+import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.planner.Fit;
-import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.views.JobViews;
@@ -34,11 +34,11 @@ final class StateCounts {
       jobCount += job.isVisible() ? 1 : 0;
       blockedJobCount +=
           job.isVisible()
-                  && !job.job().getBlockedReason().isEmpty()
+                  && !job.record().getBlockedReason().isEmpty()
                   && JobViews.getStatus(state, job) == JobStatus.BLOCKED
               ? 1
               : 0;
-      quarantinedJobCount += job.job().getQuarantineReason().isEmpty() ? 0 : 1;
+      quarantinedJobCount += job.record().getQuarantineReason().isEmpty() ? 0 : 1;
       crashLoopingJobCount += CrashLoops.isCrashLooping(job) ? 1 : 0;
     }
   }

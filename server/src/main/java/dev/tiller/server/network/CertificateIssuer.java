@@ -17,7 +17,7 @@ import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.wire.CertificateRequest;
 import dev.tiller.protocol.wire.CertificateResponse;
 import dev.tiller.protocol.wire.Enrolment;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;

@@ -12,7 +12,7 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.replica.NodeStatus;
+import dev.tiller.server.context.NodeStatus;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -14,7 +14,7 @@ import dev.tiller.server.gateway.WorkerConnection;
 import dev.tiller.server.inputs.InputConnection;
 import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.network.WorkerConnectionLimit.LimitedConnection;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;

@@ -1,4 +1,4 @@
-/** One server's protocol logic. It does no I/O and starts no thread, so a simulator can run it. */
+/** Applies the log to this server's state, checks that state and publishes it. */
 @NullMarked
 package dev.tiller.server.replica;
 

@@ -7,7 +7,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.protocol.wire.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.List;

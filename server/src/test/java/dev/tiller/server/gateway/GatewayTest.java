@@ -12,7 +12,7 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Standby;

@@ -12,7 +12,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.protocol.wire.TaskLaunch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -14,7 +14,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.protocol.wire.VolumeInventory;
 import java.util.ArrayList;
 import java.util.List;

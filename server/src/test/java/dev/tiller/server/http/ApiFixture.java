@@ -17,7 +17,7 @@ import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.health.SlowExclusion;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.simulated.SimulatedFleet;
 import dev.tiller.worker.simulated.SimulatedWorker;

@@ -12,16 +12,16 @@ import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
 import dev.tiller.core.state.NamespaceUsage;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.TillerServer;
-import dev.tiller.server.replica.ServerEnvironment.Component;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.node.ServerNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,7 +124,7 @@ class DamagedRecordApiTest {
   void readOfARecordWhoseEncodedSizeHasChangedIsRefused() throws Exception {
     JobState job = node.getLocalState().findJob("web");
 
-    FieldUtils.writeField(job.job(), "stableVersion_", 1L << 40, /* forceAccess= */ true);
+    FieldUtils.writeField(job.record(), "stableVersion_", 1L << 40, /* forceAccess= */ true);
 
     assertStatuses(503, DEFINITION_TARGETS);
   }
@@ -175,7 +175,7 @@ class DamagedRecordApiTest {
   @Test
   void soleServerEndsBeforeItAppliesAWriteOfADamagedJob() throws Exception {
     JobState job = node.getLocalState().findJob("web");
-    FieldUtils.writeField(job.job(), "stableVersion_", 7L, /* forceAccess= */ true);
+    FieldUtils.writeField(job.record(), "stableVersion_", 7L, /* forceAccess= */ true);
 
     assertServerEnds(
         Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName("web").setCount(0)));
@@ -233,7 +233,7 @@ class DamagedRecordApiTest {
     replaceJob(
         new JobState(
             job.name(),
-            job.job(),
+            job.record(),
             versions,
             slots,
             job.storedSummary(),

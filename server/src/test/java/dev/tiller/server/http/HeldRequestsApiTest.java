@@ -11,7 +11,7 @@ import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.server.TestCluster;
-import dev.tiller.server.http.routing.RequestLimits;
+import dev.tiller.server.http.limits.RequestLimits;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.model.TokenRole;
-import dev.tiller.server.consensus.ReplicatedLog;
+import dev.tiller.server.log.driver.ReplicatedLog;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -12,7 +12,7 @@ import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.server.TestCluster;
-import dev.tiller.server.http.routing.RequestLimits;
+import dev.tiller.server.http.limits.RequestLimits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

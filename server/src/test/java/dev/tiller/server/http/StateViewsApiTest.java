@@ -22,7 +22,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -194,7 +194,16 @@ class InputBoundsTest {
     }
 
     assertThat(proxies).allMatch(proxy -> proxy.messages.size() <= 3);
-    assertThat(proxies).allMatch(proxy -> proxy.messages.getLast().getDeltas(0).getParts(0).getLiteral().toStringUtf8().endsWith("JJvalue-9"));
+    assertThat(proxies)
+        .allMatch(proxy ->
+            proxy
+                .messages
+                .getLast()
+                .getDeltas(0)
+                .getParts(0)
+                .getLiteral()
+                .toStringUtf8()
+                .endsWith("JJvalue-9"));
   }
 
   @Test

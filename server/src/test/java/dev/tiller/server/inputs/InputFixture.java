@@ -6,7 +6,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.controller.Controller;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Capabilities;
@@ -28,7 +28,7 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.placement.PlannerPool;
+import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.planner.Effort;
 import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
@@ -106,7 +106,7 @@ final class InputFixture {
   final SecretsKey key = SecretsKey.generateKey();
   final Map<String, Integer> weightsByNamespace = new HashMap<>();
   InputSubscriptions subscriptions;
-  private final Tip tip = new Tip(ClusterState.EMPTY, 1, 1);
+  private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final Controller controller;
   private final List<Evaluation> evaluations = new ArrayList<>();
   private final Planner planner = new Planner(new Random(1), Effort.UNLIMITED);
@@ -117,7 +117,7 @@ final class InputFixture {
   InputFixture(Path directory) throws IOException {
     keyPath = directory.resolve(SecretsKey.FILE_NAME);
     key.writeTo(keyPath);
-    tip.setTime(getNowNanos(), nowMillis);
+    proposed.setTime(getNowNanos(), nowMillis);
     var pool =
         new PlannerPool() {
           @Override
@@ -135,7 +135,7 @@ final class InputFixture {
             onDone.accept(task.get());
           }
         };
-    controller = new Controller(tip, pool, new Random(1), new ControllerCounters(_ -> {}));
+    controller = new Controller(proposed, pool, new Random(1), new ControllerCounters(_ -> {}));
     controller.recordClusterInfo(List.of(Member.newBuilder().setId(1).setVoter(true).build()), 2);
     replaceServer();
   }
@@ -154,7 +154,7 @@ final class InputFixture {
   }
 
   ClusterState getState() {
-    return tip.getState();
+    return proposed.getState();
   }
 
   void registerWorker(String name) {
@@ -268,7 +268,7 @@ final class InputFixture {
   /** Runs the timers, which queue changed inputs. */
   void advanceClock(long millis) {
     nowMillis += millis;
-    tip.setTime(getNowNanos(), nowMillis);
+    proposed.setTime(getNowNanos(), nowMillis);
     controller.handleTimers(() -> attestations);
     settleController();
     subscriptions.queueChanges(getState(), getNowNanos());
@@ -294,8 +294,8 @@ final class InputFixture {
   private void settleController() {
     boolean moreWork = true;
     while (moreWork) {
-      moreWork = controller.scheduleJobs() || tip.hasTransactions() || !evaluations.isEmpty();
-      tip.sealEntry();
+      moreWork = controller.scheduleJobs() || proposed.hasTransactions() || !evaluations.isEmpty();
+      proposed.sealEntry();
       List<Evaluation> sent = List.copyOf(evaluations);
       evaluations.clear();
       sent.forEach(evaluation ->

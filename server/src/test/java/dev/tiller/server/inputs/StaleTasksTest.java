@@ -33,7 +33,7 @@ class StaleTasksTest {
   }
 
   private Rollout getRollout() {
-    return fixture.getState().findJob("web").job().getRollout();
+    return fixture.getState().findJob("web").record().getRollout();
   }
 
   private void failRollout() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.Controller;
 import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.fairness.ShareMeters.Resource;
@@ -23,7 +23,7 @@ import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.placement.InlinePlanners;
+import dev.tiller.core.placement.search.InlinePlanners;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.protocol.wire.ForwardedCommand;
@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CommandRoundsTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final Tip tip = new Tip(ClusterState.EMPTY, 1, 1);
+  private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final ControllerCounters counters = new ControllerCounters(_ -> {});
   private final Map<Long, Code> codesById = new LinkedHashMap<>();
   private final Map<Long, ForwardedCommand> messagesById = new LinkedHashMap<>();
@@ -58,15 +58,15 @@ class CommandRoundsTest {
 
   @BeforeEach
   void startLeader() {
-    tip.setTime(0, 1);
-    var planners = new InlinePlanners(tip, new Random(1));
-    controller = new Controller(tip, planners, new Random(1), counters);
+    proposed.setTime(0, 1);
+    var planners = new InlinePlanners(proposed, new Random(1));
+    controller = new Controller(proposed, planners, new Random(1), counters);
     planners.setPlanReceiver(controller::addPlan);
     controller.recordClusterInfo(
         List.of(Member.newBuilder().setId(1).setVoter(true).build()), FeatureLevels.SUPPORTED);
     rounds =
         new CommandRounds(
-            tip,
+            proposed,
             controller,
             new LatenessCheck(),
             counters.shares,
@@ -144,10 +144,11 @@ class CommandRoundsTest {
 
   private void runRound(long elapsedMillis) {
     nowNanos += elapsedMillis * MILLISECOND;
-    tip.setTime(nowNanos, 1 + nowNanos / MILLISECOND);
-    rounds.runRound(Math.min(tip.getSequence(), uncommittedSequence), _ -> haveFollowersApplied);
+    proposed.setTime(nowNanos, 1 + nowNanos / MILLISECOND);
+    rounds.runRound(
+        Math.min(proposed.getSequence(), uncommittedSequence), _ -> haveFollowersApplied);
     rounds.recordProposal();
-    tip.sealEntry();
+    proposed.sealEntry();
   }
 
   private int countRoundsUntil(long roundMillis, BooleanSupplier condition) {
@@ -187,7 +188,7 @@ class CommandRoundsTest {
     runRound(0);
     runRound(0);
 
-    assertThat(tip.getState().findJob("light/job0").slots().size()).isEqualTo(1);
+    assertThat(proposed.getState().findJob("light/job0").slots().size()).isEqualTo(1);
     assertThat(codesById).doesNotContainKey(heavyIds.getLast());
   }
 
@@ -235,7 +236,7 @@ class CommandRoundsTest {
       runRound(0);
     }
 
-    assertThat(tip.getState().findJob("light/job0").slots().size()).isEqualTo(1);
+    assertThat(proposed.getState().findJob("light/job0").slots().size()).isEqualTo(1);
   }
 
   @Test
@@ -319,7 +320,7 @@ class CommandRoundsTest {
   void largeCommandsWaitForALatencyProbeAndSmallOnesDoNot() {
     List<Long> heavyIds = submitLargeSecrets();
     runRound(0);
-    uncommittedSequence = tip.getSequence();
+    uncommittedSequence = proposed.getSequence();
     runRound(2_000);
     assertThat(rounds.needsLatencyProbe()).isTrue();
     assertThat(awaitCode(submitJobs("light", 1, 0).getLast(), 0)).isEqualTo(Code.APPLIED);
@@ -386,7 +387,7 @@ class CommandRoundsTest {
     assertThat(awaitCode(submitSuccessor("heavy", successorId), 1)).isEqualTo(Code.OVERLOADED);
     resendCommand(refusedId);
     assertThat(awaitCode(refusedId, 1)).isEqualTo(Code.OVERLOADED);
-    assertThat(tip.getState().findJob("heavy/job9999")).isNull();
+    assertThat(proposed.getState().findJob("heavy/job9999")).isNull();
 
     // The client repeats both with their keys.
     long repeatedId = submitCommand(messagesById.get(successorId).getCommand().toBuilder());

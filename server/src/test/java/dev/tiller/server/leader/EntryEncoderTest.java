@@ -2,14 +2,14 @@ package dev.tiller.server.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.apply.EntryApplier;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
 class EntryEncoderTest {
-  private final Tip tip = new Tip(ClusterState.EMPTY, 1, 1);
+  private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private ClusterState applied = ClusterState.EMPTY;
   private final EntryEncoder encoder =
@@ -17,7 +17,7 @@ class EntryEncoderTest {
           tasks::add, bytes -> applied = EntryApplier.applyEntry(applied, bytes).state());
 
   private void proposeEntry(int byteCount) {
-    encoder.encodeProposal(new Proposal(tip.sealDraft(), tip.getState(), 0), byteCount);
+    encoder.encodeProposal(new Proposal(proposed.sealDraft(), proposed.getState(), 0), byteCount);
   }
 
   @Test

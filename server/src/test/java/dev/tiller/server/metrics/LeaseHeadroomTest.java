@@ -8,7 +8,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.server.metrics.LeaseHeadroom.Measurement;
 import org.junit.jupiter.api.Test;
 

@@ -2,9 +2,9 @@ package dev.tiller.server.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
+import dev.tiller.server.context.NodeStatus;
+import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
 import dev.tiller.server.metrics.StartupPhases.Phase;
-import dev.tiller.server.replica.NodeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

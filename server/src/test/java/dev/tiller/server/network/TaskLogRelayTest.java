@@ -7,7 +7,7 @@ import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.wire.ExecInput;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
-import dev.tiller.server.replica.NodeStatus;
+import dev.tiller.server.context.NodeStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

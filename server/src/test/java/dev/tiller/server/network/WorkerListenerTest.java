@@ -16,7 +16,7 @@ import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.TestCluster;
-import dev.tiller.server.replica.NodeStatus;
+import dev.tiller.server.context.NodeStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -2,7 +2,7 @@ package dev.tiller.worker.exec;
 
 import com.google.common.base.Splitter;
 import dev.tiller.core.model.Resources;
-import dev.tiller.worker.supervisor.TaskCgroup;
+import dev.tiller.worker.supervisor.process.TaskCgroup;
 import dev.tiller.worker.wire.CgroupSettings;
 import java.io.IOException;
 import java.nio.file.Files;

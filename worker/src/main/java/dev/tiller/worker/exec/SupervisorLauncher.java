@@ -1,10 +1,10 @@
 package dev.tiller.worker.exec;
 
 import com.google.common.base.Splitter;
-import dev.tiller.worker.supervisor.Linux;
-import dev.tiller.worker.supervisor.Programs;
 import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
+import dev.tiller.worker.supervisor.process.Linux;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.File;
 import java.io.IOException;
 import java.net.SocketException;

@@ -3,6 +3,7 @@ package dev.tiller.worker.supervisor;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Creates and deletes directories whose content a task or a job's author may control. */
-final class Directories {
+public final class Directories {
   private static final int PRIVATE_MODE = 0700;
   private static final int PUBLIC_MODE = 0755;
   private static final int TEMPORARY_MODE = 01777;
@@ -18,7 +19,7 @@ final class Directories {
   private Directories() {}
 
   /** Creates a directory that every user can read, whatever the umask. */
-  static Path createPublic(Path directory) throws IOException {
+  public static Path createPublic(Path directory) throws IOException {
     return Files.setAttribute(Files.createDirectories(directory), "unix:mode", PUBLIC_MODE);
   }
 
@@ -41,7 +42,7 @@ final class Directories {
   }
 
   /** Creates {@code directory} and its ancestors below {@code base}, and follows no link. */
-  static Path createBelow(Path base, Path directory) throws IOException {
+  public static Path createBelow(Path base, Path directory) throws IOException {
     if (!directory.startsWith(base) || !directory.equals(directory.normalize())) {
       throw new IOException("%s is not a normalized path below %s".formatted(directory, base));
     }
@@ -58,7 +59,7 @@ final class Directories {
   }
 
   /** Unlike a recursive walk, rm handles any depth and paths of any length. */
-  static void deleteTree(Path path) throws IOException {
+  public static void deleteTree(Path path) throws IOException {
     if (Files.exists(path, NOFOLLOW_LINKS)) {
       deleteTrees(List.of(path));
     }

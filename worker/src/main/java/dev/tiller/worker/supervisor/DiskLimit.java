@@ -3,6 +3,7 @@ package dev.tiller.worker.supervisor;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

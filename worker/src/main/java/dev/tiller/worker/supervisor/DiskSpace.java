@@ -8,7 +8,7 @@ import java.io.IOException;
  */
 public record DiskSpace(long totalBytes, long freeBytes, long totalInodes, long freeInodes) {
   /** Reads the current state of a disk. */
-  interface Reader {
+  public interface Reader {
     DiskSpace readDiskSpace() throws IOException;
   }
 
@@ -27,7 +27,7 @@ public record DiskSpace(long totalBytes, long freeBytes, long totalInodes, long 
   }
 
   /** Returns whether the files of ended tasks must be deleted early. */
-  boolean needsCollection() {
+  public boolean needsCollection() {
     return isBelowReserve(COLLECTION_FACTOR);
   }
 

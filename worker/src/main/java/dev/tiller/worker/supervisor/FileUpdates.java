@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.worker.supervisor.process.CommandProcess;
 import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
 import java.time.Duration;

@@ -12,6 +12,8 @@ import dev.tiller.worker.driver.SharedContent;
 import dev.tiller.worker.driver.TaskRuntime;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.network.ExecutorEventLoop;
+import dev.tiller.worker.supervisor.process.Linux;
+import dev.tiller.worker.supervisor.process.TaskCgroup;
 import dev.tiller.worker.wire.Attached;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.SecretValues;

@@ -4,6 +4,10 @@ import com.google.common.base.Ascii;
 import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.supervisor.process.ProcessLimits;
+import dev.tiller.worker.supervisor.process.TaskCgroup;
+import dev.tiller.worker.supervisor.process.TaskCommand;
+import dev.tiller.worker.supervisor.sandbox.ContainerSandbox;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,42 +15,42 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A task, the worker's settings at its start, and the layout of its directory. */
-record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory directory) {
+public record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory directory) {
   /** Each task has its own instance of these, which its commands share. */
-  static final List<Path> TEMPORARY_DIRECTORIES =
+  public static final List<Path> TEMPORARY_DIRECTORIES =
       List.of(Path.of("/tmp"), Path.of("/var/tmp"), Path.of("/run/lock"));
 
-  long getId() {
+  public long getId() {
     return launch.getTaskId();
   }
 
-  TaskTemplate getTemplate() {
+  public TaskTemplate getTemplate() {
     return launch.getTemplate();
   }
 
-  Path getTaskDirectory() {
+  public Path getTaskDirectory() {
     return directory.getTaskDirectory(getId());
   }
 
-  Path getWorkDirectory() {
+  public Path getWorkDirectory() {
     return directory.getWorkDirectory(getId());
   }
 
-  Path getSandboxesDirectory() {
+  public Path getSandboxesDirectory() {
     return directory.getSandboxesDirectory(getId());
   }
 
-  Path getSandboxDirectory(TaskCommand command) {
+  public Path getSandboxDirectory(TaskCommand command) {
     return getSandboxesDirectory()
         .resolve(Ascii.toLowerCase(command.role().name()) + "-" + command.name());
   }
 
-  boolean hasOwnNetwork() {
+  public boolean hasOwnNetwork() {
     return getTemplate().getResources().getPortMappingsCount() > 0;
   }
 
   /** Returns the port on which the task listens, for the name at {@code index} of its resources. */
-  int getListeningPort(int index) {
+  public int getListeningPort(int index) {
     String name = getTemplate().getResources().getPortNames(index);
     return getTemplate().getResources().getPortMappingsList().stream()
         .filter(mapping -> mapping.getName().equals(name))
@@ -63,12 +67,12 @@ record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory dir
   }
 
   /** Returns the threads in the task's cgroup that do not count against its process limit. */
-  int countRuntimeThreads() {
+  public int countRuntimeThreads() {
     return countContainers() * ContainerSandbox.RUNTIME_THREAD_COUNT;
   }
 
   /** Returns the task's instance of one of {@link #TEMPORARY_DIRECTORIES}. */
-  Path createTemporaryDirectory(Path path) throws IOException {
+  public Path createTemporaryDirectory(Path path) throws IOException {
     return Directories.createTemporary(getTemporaryDirectory(path));
   }
 
@@ -85,12 +89,12 @@ record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory dir
   }
 
   /** RLIMIT_NPROC counts per user namespace, so it can replace a missing pids cgroup. */
-  boolean needsProcessRlimit() {
+  public boolean needsProcessRlimit() {
     return settings.getCgroups().getPidsPrefix().isEmpty();
   }
 
   /** Returns resources.processes, or less on a worker that has few processes itself. */
-  int getProcessRlimit() {
+  public int getProcessRlimit() {
     return (int)
         Math.min(
             TaskCgroup.getProcessLimit(getTemplate().getResources()),

@@ -9,9 +9,21 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.driver.TaskRuntime.HealthListener;
 import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
-import dev.tiller.worker.supervisor.TaskCommand.Role;
-import dev.tiller.worker.supervisor.TaskProcesses.Prepared;
-import dev.tiller.worker.supervisor.TaskProcesses.Step;
+import dev.tiller.worker.supervisor.artifacts.ImageConfiguration;
+import dev.tiller.worker.supervisor.artifacts.TaskDownloads;
+import dev.tiller.worker.supervisor.exec.HealthProbe;
+import dev.tiller.worker.supervisor.logs.TaskLogs;
+import dev.tiller.worker.supervisor.process.CommandProcess;
+import dev.tiller.worker.supervisor.process.OutOfMemoryMonitor;
+import dev.tiller.worker.supervisor.process.ProcessBudget;
+import dev.tiller.worker.supervisor.process.TaskCgroup;
+import dev.tiller.worker.supervisor.process.TaskCommand;
+import dev.tiller.worker.supervisor.process.TaskCommand.Role;
+import dev.tiller.worker.supervisor.process.TaskExit;
+import dev.tiller.worker.supervisor.process.TaskProcesses;
+import dev.tiller.worker.supervisor.process.TaskProcesses.Prepared;
+import dev.tiller.worker.supervisor.process.TaskProcesses.Step;
+import dev.tiller.worker.supervisor.process.TaskSidecars;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * loop calls neither create a platform thread nor wait for the disk, so no task delays a lease
  * extension.
  */
-final class TaskExecution implements TaskProcess {
+public final class TaskExecution implements TaskProcess {
   private static final Logger logger = LoggerFactory.getLogger(TaskExecution.class);
   private static final int SETUP_TIMEOUT_SECONDS = 60;
 
@@ -206,7 +218,7 @@ final class TaskExecution implements TaskProcess {
     Prepared prepared = waitForSetup(commands);
     prepared.steps().forEach(step -> services.hiddenPaths().addWaitingCommand(task, step));
     memoryMonitor.startPolling(services.blockingExecutor());
-    healthProbe = new HealthProbe(task, prepared.entrance(), services);
+    healthProbe = new HealthProbe(task, prepared.launcher(), services);
     fileUpdates.startUpdating(prepared.files());
     diskLimit.startMeasuring();
     var _ =
@@ -288,7 +300,7 @@ final class TaskExecution implements TaskProcess {
     fileUpdates.applyEarlyUpdates(prepared.files());
     if (startProgram(main)) {
       fileUpdates.recordStart(main.process());
-      services.execSessions().addTask(task.getId(), prepared.entrance());
+      services.execSessions().addTask(task.getId(), prepared.launcher());
       runOnLoop(listener::onStarted);
     }
     TaskExit exit = waitForExit(main, sidecars);
@@ -353,7 +365,7 @@ final class TaskExecution implements TaskProcess {
     if (setup != null) {
       Optional<Prepared> prepared = setup.handle((result, _) -> Optional.ofNullable(result)).join();
       processes.waitForExits();
-      prepared.ifPresent(result -> result.entrance().waitForExits());
+      prepared.ifPresent(result -> result.launcher().waitForExits());
     }
     memoryMonitor.stopPolling(/* isReported= */ exit.reason() == StopReason.OUT_OF_MEMORY);
     try {
@@ -378,7 +390,7 @@ final class TaskExecution implements TaskProcess {
   }
 
   /** The message of a subclass, such as NoSuchFileException, is often a bare path. */
-  static String describeError(Throwable error) {
+  public static String describeError(Throwable error) {
     if (error instanceof CompletionException && error.getCause() != null) {
       return describeError(error.getCause());
     }

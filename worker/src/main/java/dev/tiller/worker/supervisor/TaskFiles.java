@@ -3,6 +3,7 @@ package dev.tiller.worker.supervisor;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.worker.supervisor.sandbox.UserIds;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -13,9 +14,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Writes the inline files of a task, for {@code owner}. */
-record TaskFiles(TaskContext task, UserIds owner) {
+public record TaskFiles(TaskContext task, UserIds owner) {
   /** Must precede the task's first command. */
-  void createWorkDirectory() throws IOException {
+  public void createWorkDirectory() throws IOException {
     Path workDirectory = Directories.createPublic(task.getWorkDirectory());
     RenderedFiles.recordFiles(task);
     for (InlineFile file : task.getTemplate().getFilesList()) {

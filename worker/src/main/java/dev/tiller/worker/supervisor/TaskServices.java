@@ -1,5 +1,13 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.worker.supervisor.artifacts.DownloadCache;
+import dev.tiller.worker.supervisor.artifacts.UnpackerRuntime;
+import dev.tiller.worker.supervisor.exec.ExecSessions;
+import dev.tiller.worker.supervisor.logs.TaskSecrets;
+import dev.tiller.worker.supervisor.process.ProcessBudget;
+import dev.tiller.worker.supervisor.process.StartQueue;
+import dev.tiller.worker.supervisor.sandbox.HiddenPathMonitor;
+import dev.tiller.worker.supervisor.volumes.HostVolumeProbes;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
@@ -8,7 +16,7 @@ import java.util.concurrent.Executors;
  *
  * @param blockingExecutor runs what would occupy the carrier of a virtual thread
  */
-record TaskServices(
+public record TaskServices(
     Executor loop,
     Executor blockingExecutor,
     Executor fileWriteExecutor,

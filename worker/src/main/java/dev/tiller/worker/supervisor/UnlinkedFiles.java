@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import dev.tiller.worker.supervisor.process.ProcessTable;
+import dev.tiller.worker.supervisor.process.Programs;
+import dev.tiller.worker.supervisor.sandbox.ContainerSandbox;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;

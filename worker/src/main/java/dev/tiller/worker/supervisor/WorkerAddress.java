@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.worker.supervisor.sandbox.MappedPortAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,12 +19,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The address that discovery lists for the tasks, which the next agent may change. Thread-safe. */
-final class WorkerAddress {
+public final class WorkerAddress {
   private static final Logger logger = LoggerFactory.getLogger(WorkerAddress.class);
 
   private volatile String address = "";
 
-  String getAddress() {
+  public String getAddress() {
     return address;
   }
 

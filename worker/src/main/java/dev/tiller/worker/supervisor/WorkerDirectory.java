@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.supervisor.logs.TaskLog;
+import dev.tiller.worker.supervisor.process.Linux;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -112,14 +114,14 @@ public record WorkerDirectory(Path root) {
     }
   }
 
-  Path getLogDirectory(TaskLaunch launch) {
+  public Path getLogDirectory(TaskLaunch launch) {
     return getLogsDirectory()
         .resolve(
             formatName(
                 launch.getJobName(), "." + launch.getSlotIndex() + "." + launch.getTaskId()));
   }
 
-  void createLogDirectory(TaskLaunch launch) throws IOException {
+  public void createLogDirectory(TaskLaunch launch) throws IOException {
     Path logs = Directories.createPublic(getLogDirectory(launch));
     Path taskDirectory = getTaskDirectory(launch.getTaskId());
     Files.createSymbolicLink(taskDirectory.resolve(LOGS), taskDirectory.relativize(logs));
@@ -138,7 +140,7 @@ public record WorkerDirectory(Path root) {
     }
   }
 
-  void deleteTaskDirectory(long taskId) throws IOException {
+  public void deleteTaskDirectory(long taskId) throws IOException {
     deleteTaskDirectories(List.of(taskId));
   }
 

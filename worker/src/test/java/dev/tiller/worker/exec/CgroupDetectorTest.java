@@ -3,7 +3,7 @@ package dev.tiller.worker.exec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Resources;
-import dev.tiller.worker.supervisor.TaskCgroup;
+import dev.tiller.worker.supervisor.process.TaskCgroup;
 import dev.tiller.worker.wire.CgroupSettings;
 import java.io.IOException;
 import java.nio.file.Files;

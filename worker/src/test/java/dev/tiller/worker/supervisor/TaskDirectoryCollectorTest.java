@@ -4,6 +4,7 @@ import static dev.tiller.worker.supervisor.TaskDirectoryCollector.MAX_AGE;
 import static dev.tiller.worker.supervisor.TaskDirectoryCollector.MAX_ENDED_TASK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.supervisor.sandbox.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package dev.tiller.worker.unpacker;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

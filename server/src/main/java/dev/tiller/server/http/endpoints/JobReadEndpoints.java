@@ -11,22 +11,22 @@ import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.Page;
-import dev.tiller.core.commands.Submissions;
 import dev.tiller.core.controller.JobPreview;
+import dev.tiller.core.controller.commands.Submissions;
+import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.TaskTemplate;
-import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.server.http.routing.EntityTags;
+import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
-import dev.tiller.server.http.routing.Parameter;
-import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.JobViews;
 import dev.tiller.server.http.views.Visibility;
+import dev.tiller.server.http.writes.EntityTags;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
 import java.util.Optional;
@@ -116,7 +116,7 @@ public final class JobReadEndpoints {
         state -> estimateDetailCost(requireJob(state, exchange.getJobName())),
         state -> {
           JobState job = JobVerifier.verifyCounts(requireJob(state, exchange.getJobName()));
-          exchange.setEntityTag(EntityTags.formatTag(state, job.job()));
+          exchange.setEntityTag(EntityTags.formatTag(state, job.record()));
           return JobViews.renderDetail(
               state, job, exchange.getVisibility(), System.currentTimeMillis());
         });

@@ -3,7 +3,7 @@ package dev.tiller.server.http.endpoints;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
-import dev.tiller.server.http.routing.ProblemException;
+import dev.tiller.server.http.messages.ProblemException;
 import java.util.Set;
 
 /** Refuses a read of a job whose records have changed in this server's memory. */

@@ -1,8 +1,8 @@
 package dev.tiller.server.http.endpoints;
 
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.server.http.messages.Parameter;
 import dev.tiller.server.http.routing.Exchange;
-import dev.tiller.server.http.routing.Parameter;
 import java.util.Locale;
 
 /** The parameters that filter a list by name. */

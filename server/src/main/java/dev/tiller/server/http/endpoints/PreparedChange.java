@@ -1,11 +1,11 @@
 package dev.tiller.server.http.endpoints;
 
 import dev.tiller.client.model.JobChange;
-import dev.tiller.core.commands.Commands;
+import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
-import dev.tiller.server.http.routing.ProblemException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -16,10 +16,10 @@ import dev.tiller.core.model.Secret;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SecretStore;
+import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
-import dev.tiller.server.http.routing.Parameter;
-import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.secrets.SecretsKeyFile;
@@ -145,7 +145,7 @@ public final class SecretEndpoints {
         ? Optional.empty()
         : Streams.stream(state.getJobs())
             .filter(job -> job.isVisible() && Namespaces.getNamespace(job.name()).equals(namespace))
-            .filter(job -> !job.job().getStopped() && job.job().getFinishedAtMs() == 0)
+            .filter(job -> !job.record().getStopped() && job.record().getFinishedAtMs() == 0)
             .filter(job -> usesSecret(state, job, Namespaces.getLocalName(secretName)))
             .findAny();
   }
@@ -154,7 +154,7 @@ public final class SecretEndpoints {
   private static boolean usesSecret(ClusterState state, JobState job, String localName) {
     return job.versions().stream()
         .filter(version ->
-            version.getVersion() == job.job().getVersion()
+            version.getVersion() == job.record().getVersion()
                 || Objects.equals(version, job.findStableOrFallbackVersion()))
         .map(JobVersion::getSpec)
         .anyMatch(spec ->

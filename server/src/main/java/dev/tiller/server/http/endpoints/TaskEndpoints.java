@@ -24,18 +24,18 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.server.admission.PermitPool;
-import dev.tiller.server.apply.EncodedEntry;
-import dev.tiller.server.http.routing.Content;
+import dev.tiller.server.http.messages.Content;
+import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
-import dev.tiller.server.http.routing.Parameter;
-import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.http.views.TaskEntry;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.network.TaskLogSource;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.node.ServerNode;
+import dev.tiller.server.replica.EncodedEntry;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -313,7 +313,7 @@ public final class TaskEndpoints {
 
   /** Returns whether the task ended before the job's current run, in no version that it retains. */
   private static boolean endedBeforeHistory(JobState job, EncodedEntry entry, TaskEnd end) {
-    return entry.getSequence() + end.getTaskId() <= job.job().getRunId()
+    return entry.getSequence() + end.getTaskId() <= job.record().getRunId()
         && job.findRevision(end.getRevision()) == null;
   }
 

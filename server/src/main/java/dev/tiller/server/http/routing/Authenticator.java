@@ -7,7 +7,10 @@ import dev.tiller.client.TokenBucket;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.core.model.Token;
 import dev.tiller.protocol.tls.Secrets;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.http.limits.RequestLimits;
+import dev.tiller.server.http.messages.Caller;
+import dev.tiller.server.http.messages.ProblemException;
+import dev.tiller.server.node.ServerNode;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -7,8 +7,8 @@ import com.google.common.collect.Iterables;
 import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
-import dev.tiller.core.commands.KeyRetention;
-import dev.tiller.core.commands.MembershipRequests;
+import dev.tiller.core.controller.commands.KeyRetention;
+import dev.tiller.core.controller.commands.MembershipRequests;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.BeginBatch;
@@ -19,9 +19,16 @@ import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.http.limits.ReadLane;
+import dev.tiller.server.http.messages.Caller;
+import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.http.views.Visibility;
-import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.http.writes.AuditRecords;
+import dev.tiller.server.http.writes.ServerClock;
+import dev.tiller.server.http.writes.WriteRequest;
+import dev.tiller.server.node.ServerNode;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -431,7 +438,7 @@ public final class Exchange {
             + deadline.transitMillis()
             + TimeUnit.NANOSECONDS.toMillis(
                 System.nanoTime() - startNanos + pausedNanos.getAsLong());
-    if (resources.keyHorizon.mayHaveExpired(state, keyAgeMillis)
+    if (resources.idempotencyRetention.mayHaveExpired(state, keyAgeMillis)
         && request.isKeyMissing(state, itemNumber)) {
       return CompletableFuture.failedFuture(
           new ProblemException(

@@ -8,6 +8,8 @@ import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.jobspec.Fields;
 import java.util.List;
 import java.util.function.Predicate;

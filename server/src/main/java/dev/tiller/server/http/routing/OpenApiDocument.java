@@ -6,6 +6,8 @@ import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.Problem;
+import dev.tiller.server.http.messages.Content;
+import dev.tiller.server.http.messages.Parameter;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
 import java.util.List;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Page;
+import dev.tiller.server.http.messages.Parameter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -4,6 +4,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.server.admission.PermitPool;
+import dev.tiller.server.http.messages.ProblemException;
 import io.vertx.core.buffer.Buffer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

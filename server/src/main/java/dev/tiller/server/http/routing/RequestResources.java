@@ -8,6 +8,12 @@ import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.server.admission.PermitPool;
 import dev.tiller.server.admission.ShareContext;
+import dev.tiller.server.http.limits.PauseClock;
+import dev.tiller.server.http.limits.ReadLane;
+import dev.tiller.server.http.limits.RequestLimits;
+import dev.tiller.server.http.limits.UnsentResponses;
+import dev.tiller.server.http.writes.IdempotencyRetention;
+import dev.tiller.server.http.writes.ServerClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -49,7 +55,8 @@ public final class RequestResources implements AutoCloseable {
   final PermitPool largeBodies;
   final UnsentResponses unsentResponses;
 
-  public final KeyHorizon keyHorizon = new KeyHorizon(System::nanoTime);
+  public final IdempotencyRetention idempotencyRetention =
+      new IdempotencyRetention(System::nanoTime);
   public final PauseClock pauses = new PauseClock(System::nanoTime);
   final ServerClock clock = new ServerClock(System::nanoTime);
 

@@ -1,5 +1,8 @@
 package dev.tiller.server.http.routing;
 
+import dev.tiller.server.http.limits.ReadLane;
+import dev.tiller.server.http.messages.Content;
+import dev.tiller.server.http.messages.StreamedContent;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.OutputStream;

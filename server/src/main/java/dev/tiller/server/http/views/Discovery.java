@@ -1,7 +1,7 @@
 package dev.tiller.server.http.views;
 
 import dev.tiller.client.model.TaskAddress;
-import dev.tiller.core.decision.TagChanges;
+import dev.tiller.core.jobs.versions.TagChanges;
 import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slots;
@@ -101,7 +101,7 @@ public final class Discovery {
       return List.of();
     }
     JobVersion version = job.findRevision(task.task().getRevision());
-    if (version == null || version.getVersion() == job.job().getVersion()) {
+    if (version == null || version.getVersion() == job.record().getVersion()) {
       return job.getSpec().getTagsList();
     }
     return TagChanges.listTags(job, version);

@@ -4,6 +4,7 @@ import static com.google.common.base.Strings.emptyToNull;
 import static dev.tiller.client.json.ApiJson.formatEnum;
 
 import dev.tiller.client.model.Event;
+import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
@@ -19,9 +20,8 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
-import dev.tiller.core.reconcile.Templates;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.server.apply.RemovedWorkers;
+import dev.tiller.server.replica.RemovedWorkers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;

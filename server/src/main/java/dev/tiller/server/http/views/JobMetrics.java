@@ -43,8 +43,8 @@ public final class JobMetrics {
     void addTasks(ClusterState state, JobState source) {
       TaskCounts tasks = LeaseStates.countTasks(state, source);
       boolean active =
-          !source.job().getStopped()
-              && source.job().getFinishedAtMs() == 0
+          !source.record().getStopped()
+              && source.record().getFinishedAtMs() == 0
               && !JobSpecs.isTemplate(source.getSpec());
       desiredCount += active ? JobViews.getSlotCount(source) : 0;
       startingCount += tasks.starting();
@@ -84,7 +84,7 @@ public final class JobMetrics {
       JobState template = templateName == null ? null : state.findVisibleJob(templateName);
       JobState owner = template == null ? job : template;
       if (job.isVisible()
-          && (templateName == null || job.job().getFinishedAtMs() == 0)
+          && (templateName == null || job.record().getFinishedAtMs() == 0)
           && isCovered.test(Namespaces.getNamespace(job.name()))) {
         rowsByName.computeIfAbsent(owner.name(), _ -> new Row(state, owner)).addTasks(state, job);
       }
@@ -108,7 +108,8 @@ public final class JobMetrics {
         rows,
         row -> formatLabels(row) + ",status=\"" + ApiJson.formatEnum(row.status) + '"',
         _ -> 1);
-    addGauge("job_version", "The job's version", rows, labels, row -> row.job.job().getVersion());
+    addGauge(
+        "job_version", "The job's version", rows, labels, row -> row.job.record().getVersion());
     addGauge(
         "job_desired_tasks",
         "The slots of an unfinished job",

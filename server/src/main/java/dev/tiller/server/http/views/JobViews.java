@@ -15,6 +15,10 @@ import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.decision.BatchRuns;
+import dev.tiller.core.jobs.WaitReasons;
+import dev.tiller.core.jobs.rollout.CanaryHealth;
+import dev.tiller.core.jobs.rollout.CrashLoops;
+import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -27,10 +31,6 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Volumes;
-import dev.tiller.core.reconcile.CanaryHealth;
-import dev.tiller.core.reconcile.CrashLoops;
-import dev.tiller.core.reconcile.Templates;
-import dev.tiller.core.reconcile.WaitReasons;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.jobspec.JobSpecFormatter;
@@ -48,7 +48,7 @@ public final class JobViews {
   }
 
   static JobStatus getStatus(JobState job, TaskCounts tasks) {
-    Job record = job.job();
+    Job record = job.record();
     JobSpec spec = job.getSpec();
     var counts = job.getSummary();
     if (!record.getQuarantineReason().isEmpty()) {
@@ -86,16 +86,16 @@ public final class JobViews {
         Namespaces.getLocalName(job.name()),
         JobSpecFormatter.formatType(spec),
         status,
-        job.job().getVersion(),
+        job.record().getVersion(),
         spec.getPriority(),
         getSlotCount(job),
         tasks,
-        job.job().hasRollout() && !job.job().getStopped() ? renderRollout(state, job) : null,
-        emptyToNull(Templates.explainBlock(job.job())),
-        emptyToNull(job.job().getQuarantineReason()),
+        job.record().hasRollout() && !job.record().getStopped() ? renderRollout(state, job) : null,
+        emptyToNull(Templates.explainBlock(job.record())),
+        emptyToNull(job.record().getQuarantineReason()),
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
         explainCrashLoop(job, visibility),
-        job.job().getRebalanceSequence() != 0 && !job.job().getStopped()
+        job.record().getRebalanceSequence() != 0 && !job.record().getStopped()
             ? renderRebalance(state, job)
             : null,
         Namespaces.getNamespace(job.name()));
@@ -112,7 +112,7 @@ public final class JobViews {
    * slot.
    */
   public static boolean mayMatchRegexps(JobState job) {
-    Job record = job.job();
+    Job record = job.record();
     return ((record.hasRollout() && record.getRollout().getStatus() == Rollout.Status.RUNNING)
             || record.getRebalanceSequence() != 0)
         && job.versions().stream()
@@ -122,7 +122,7 @@ public final class JobViews {
 
   public static JobDetail renderDetail(
       ClusterState state, JobState job, Visibility visibility, long nowMillis) {
-    Job record = job.job();
+    Job record = job.record();
     long nextLaunchMillis =
         job.getSpec().hasSchedule() && !record.getStopped()
             ? Templates.findNextLaunchMillis(job, nowMillis)
@@ -143,7 +143,7 @@ public final class JobViews {
     return new JobRevision(
         version.getVersion(),
         Instant.ofEpochMilli(version.getCreatedAtMs()),
-        version.getVersion() == job.job().getStableVersion(),
+        version.getVersion() == job.record().getStableVersion(),
         zeroToNull(version.getRevertedToVersion()),
         JobSpecFormatter.formatJob(visibility.filterSpec(spec)),
         index == 0
@@ -163,7 +163,7 @@ public final class JobViews {
 
     return new JobPlan(
         Namespaces.getLocalName(spec.getName()),
-        current == null ? 0 : current.job().getVersion(),
+        current == null ? 0 : current.record().getVersion(),
         JobSpecFormatter.listChanges(
             current == null ? null : state.unpackSpec(current.getSpec()),
             spec,
@@ -201,7 +201,7 @@ public final class JobViews {
 
   private static RebalanceProgress renderRebalance(ClusterState state, JobState job) {
     return new RebalanceProgress(
-        job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+        job.record().getRollout().getStatus() == Rollout.Status.RUNNING
             ? "a rollout is running"
             : WaitReasons.explainMove(state, job));
   }
@@ -225,7 +225,7 @@ public final class JobViews {
         hasOutdatedTask = true;
       }
     }
-    Rollout rollout = job.job().getRollout();
+    Rollout rollout = job.record().getRollout();
     Rollout.Status status = CanaryHealth.getRolloutStatus(state, job);
     String waitReason = null;
     if (status != rollout.getStatus()) {

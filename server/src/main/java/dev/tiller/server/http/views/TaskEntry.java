@@ -50,7 +50,7 @@ public sealed interface TaskEntry {
                 new Ended(job.name(), slot.getIndex(), slot.getLastEnd(), slot.getFailureCount()));
           }
         });
-    Rollout rollout = job.job().getRollout();
+    Rollout rollout = job.record().getRollout();
     if (rollout.hasFailedTask()) {
       var failed = new Ended(job.name(), rollout.getFailedSlotIndex(), rollout.getFailedTask(), 0);
       if (!failed.isLastOfSlot(job)) {
@@ -137,14 +137,15 @@ public sealed interface TaskEntry {
     public boolean isRecordedIn(ClusterState state) {
       JobState job = state.findJob(jobName);
       return job != null
-          && (isLastOfSlot(job) || job.job().getRollout().getFailedTask().getTaskId() == getId());
+          && (isLastOfSlot(job)
+              || job.record().getRollout().getFailedTask().getTaskId() == getId());
     }
 
     /** Returns whether the task was of a purged job that had the name of {@code job}. */
     public boolean precedesJob(JobState job) {
       // Versions start at 1 again, but a revision includes the job's run id.
       return job.findRevision(end.getRevision()) == null
-          && (end.getJobVersion() > job.job().getVersion()
+          && (end.getJobVersion() > job.record().getVersion()
               || job.findVersion(end.getJobVersion()) != null);
     }
 

@@ -6,12 +6,12 @@ import dev.tiller.client.model.WorkerDetail.BlockingTask;
 import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
+import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.planner.Fit;
-import dev.tiller.core.reconcile.WaitReasons;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -118,7 +118,7 @@ public final class WorkerViews {
     if (job == null || Slots.isStopping(task.task())) {
       return task.task().getShutdownDelayMs() > 0 ? "in its shutdown delay" : "stopping";
     }
-    if (!job.job().getQuarantineReason().isEmpty()) {
+    if (!job.record().getQuarantineReason().isEmpty()) {
       return "its job is quarantined";
     }
     if (!LeaseStates.isRenewed(state, task.task())) {
@@ -133,8 +133,8 @@ public final class WorkerViews {
     if (limit == null) {
       return "about to stop";
     }
-    if (!job.job().getBlockedReason().isEmpty()) {
-      return "%s; its job is blocked: %s".formatted(limit, job.job().getBlockedReason());
+    if (!job.record().getBlockedReason().isEmpty()) {
+      return "%s; its job is blocked: %s".formatted(limit, job.record().getBlockedReason());
     }
     String crashLoop = JobViews.explainCrashLoop(job, visibility);
     if (crashLoop != null) {

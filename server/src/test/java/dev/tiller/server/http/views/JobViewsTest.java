@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -16,8 +16,8 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,12 +96,12 @@ class JobViewsTest {
     var job =
         new JobState("job", Job.newBuilder().setVersion(1).build(), List.of(version), slots, null);
 
-    var tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commitTransaction(
+    var proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(Worker.newBuilder().setStatus(Worker.Status.READY))
             .build());
 
-    assertThat(JobViews.getStatus(tip.getState(), job)).isEqualTo(status);
+    assertThat(JobViews.getStatus(proposed.getState(), job)).isEqualTo(status);
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.TaskInfo;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
@@ -17,8 +17,8 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.collections.IntTrie;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -68,8 +68,8 @@ class TaskEntryTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 1"})
   void taskIsHealthyOnlyOnItsWorkersCurrentIncarnation(long incarnation, int expectedCount) {
-    var tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commitTransaction(
+    var proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(Worker.newBuilder().setIncarnation(2).setStatus(Worker.Status.READY))
             .build());
@@ -93,10 +93,10 @@ class TaskEntryTest {
             IntTrie.<Slot>empty().with(0, slot),
             null);
 
-    JobSummary summary = JobViews.renderSummary(tip.getState(), job, Visibility.FULL);
+    JobSummary summary = JobViews.renderSummary(proposed.getState(), job, Visibility.FULL);
     var live = new TaskEntry.Live("job", slot, task);
 
-    assertThat(live.renderTask(tip.getState(), Visibility.FULL, LEASE_ENDS).healthy())
+    assertThat(live.renderTask(proposed.getState(), Visibility.FULL, LEASE_ENDS).healthy())
         .isEqualTo(expectedCount == 1);
     assertThat(summary.tasks().healthy()).isEqualTo(expectedCount);
     assertThat(summary.rollout().healthyCount()).isEqualTo(expectedCount);
@@ -112,14 +112,14 @@ class TaskEntryTest {
   })
   void taskOfASilentWorkerShowsWhenItsLeaseEnds(
       Worker.Status status, StopReason stopReason, Boolean expectedUnknown, Long expectedSecond) {
-    var tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commitTransaction(
+    var proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(Worker.newBuilder().setStatus(status))
             .addRenewedWorkerIds(0)
-            .setRenewalSequence(tip.getSequence())
+            .setRenewalSequence(proposed.getSequence())
             .build());
-    long sequence = tip.getState().getRenewalSequence(0);
+    long sequence = proposed.getState().getRenewalSequence(0);
     var leaseEnds =
         new LeaseEnds(
             () ->
@@ -129,7 +129,7 @@ class TaskEntryTest {
 
     TaskInfo info =
         new TaskEntry.Live("job", Slot.newBuilder().setTask(task).build(), task)
-            .renderTask(tip.getState(), Visibility.FULL, leaseEnds);
+            .renderTask(proposed.getState(), Visibility.FULL, leaseEnds);
 
     assertThat(info.stateUnknown()).isEqualTo(expectedUnknown);
     assertThat(info.leaseEndsAt())
@@ -139,8 +139,8 @@ class TaskEntryTest {
   @ParameterizedTest
   @CsvSource({"7, ''", "8, successor"})
   void taskOfARemovedWorkerDoesNotBelongToTheNextWithItsId(long taskId, String expectedName) {
-    var tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commitTransaction(
+    var proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
+    proposed.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(
                 Worker.newBuilder()
@@ -150,8 +150,9 @@ class TaskEntryTest {
 
     var task = new TaskEntry.Ended("job", 0, TaskEnd.newBuilder().setTaskId(taskId).build(), 0);
 
-    assertThat(task.renderTask(tip.getState(), Visibility.FULL, LEASE_ENDS).worker())
+    assertThat(task.renderTask(proposed.getState(), Visibility.FULL, LEASE_ENDS).worker())
         .isEqualTo(expectedName);
-    assertThat(task.isOnWorker(tip.getState().findWorker(0))).isEqualTo(!expectedName.isEmpty());
+    assertThat(task.isOnWorker(proposed.getState().findWorker(0)))
+        .isEqualTo(!expectedName.isEmpty());
   }
 }

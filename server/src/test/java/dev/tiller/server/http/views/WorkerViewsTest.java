@@ -3,14 +3,14 @@ package dev.tiller.server.http.views;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.model.Event;
-import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerFault;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.server.apply.RemovedWorkers;
+import dev.tiller.server.replica.RemovedWorkers;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +19,7 @@ class WorkerViewsTest {
   @ParameterizedTest
   @CsvSource({"true, tasks failed here: task 17 ended", "false, tasks failed here"})
   void faultNamesTasksOnlyToATokenOfAllNamespaces(boolean hasAllNamespaces, String expectedReason) {
-    var tip = new Tip(ClusterState.EMPTY, 1, 1);
+    var proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
     Transaction transaction =
         Transaction.newBuilder()
             .setWorkerChange(Transaction.WorkerChange.FAULT)
@@ -32,8 +32,8 @@ class WorkerViewsTest {
                             .setRetryAtMs(1)
                             .setReason("tasks failed here: task 17 ended")))
             .build();
-    tip.commitTransaction(transaction);
-    ClusterState state = tip.getState();
+    proposed.commitTransaction(transaction);
+    ClusterState state = proposed.getState();
 
     var detail =
         WorkerViews.renderDetail(

@@ -1,5 +1,0 @@
-/** Decides the commands of users and workers. */
-@NullMarked
-package dev.tiller.core.commands;
-
-import org.jspecify.annotations.NullMarked;

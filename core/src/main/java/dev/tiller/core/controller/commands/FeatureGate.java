@@ -1,0 +1,47 @@
+package dev.tiller.core.controller.commands;
+
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a command that needs a higher feature level than the cluster has. The server that accepts
+ * the command must check this, because an older leader ignores or stores the fields that it lacks.
+ */
+public final class FeatureGate {
+  /** {@code name} is what the user wrote, such as a field of the job file. */
+  private record Feature(String name, Predicate<Command> isUsedBy) {}
+
+  /** What a server of 0.3.0 would mishandle, one feature in each line. */
+  private static final List<Feature> LEVEL_4_FEATURES =
+      List.of(
+          new Feature(
+              "registry_secret",
+              command -> !command.getPutJob().getSpec().getTask().getRegistrySecret().isEmpty()),
+          new Feature(
+              "restart.at_most_once",
+              command -> command.getPutJob().getSpec().getRestart().getAtMostOnce()),
+          new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
+
+  private FeatureGate() {}
+
+  public static @Nullable CommandResult findRefusal(ClusterState state, Command command) {
+    if (FeatureLevels.hasLevel4(state)) {
+      return null;
+    }
+    for (Feature feature : LEVEL_4_FEATURES) {
+      if (feature.isUsedBy().test(command)) {
+        return Results.createError(
+            CommandResult.Code.CONFLICT,
+            "%s requires version 0.4.0 on every server",
+            feature.name());
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.tiller.core.controller.queue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.fairness.FairQueue;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters;
+import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.state.JobState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that wait for the leader's thread. One fair queue holds commands, passes over jobs and
+ * plans, so a flow has one share for all the work that it causes. See journal/leader-shares.md.
+ */
+public final class WorkQueue {
+  /** The cost after which a kind of work yields to its flow's next kind. */
+  public static final int COST_PER_TURN = Work.MILLISECOND / 3;
+
+  /** About the backlog that a deploy wave builds during one pause of the collector. */
+  private static final int MAX_CREDIT = 5 * Work.MILLISECOND;
+
+  /** One step. */
+  public interface Item {
+    /** Within a flow, kinds take turns, and the items of one kind keep their order. */
+    Enum<?> getKind();
+
+    boolean isBulk();
+
+    /** An item that is not ready holds back the others of its kind and flow. */
+    default boolean isReady() {
+      return true;
+    }
+
+    /** Returns false for a job's step that the cluster caused, and pays for. */
+    default boolean isCausedByFlow() {
+      return true;
+    }
+  }
+
+  /** A step that is not for one job, and runs itself. */
+  public interface Task extends Item, Runnable {
+    /** Returns what the metrics count its cost as. */
+    Resource getResource();
+  }
+
+  /** An item, and when it was queued. */
+  public record Queued(Item item, long sinceNanos) {}
+
+  private final ProposedState proposed;
+  private final ShareMeters meters;
+  private final FairQueue<Queued> queue;
+  private final Multiset<Flow> smallStepFlows = HashMultiset.create();
+  private long transferredCost;
+
+  public WorkQueue(ProposedState proposed, ShareMeters meters) {
+    this.proposed = proposed;
+    this.meters = meters;
+    this.queue =
+        new FairQueue<>(
+            namespace -> proposed.getState().getNamespaces().getWeight(namespace),
+            Work.MAX_DEBT,
+            MAX_CREDIT,
+            COST_PER_TURN);
+  }
+
+  /** Within the cluster's own share, each namespace is one flow. */
+  public FairQueue.Entry<Queued> addItem(String jobName, Item item) {
+    Flow flow =
+        item.isCausedByFlow()
+            ? findFlow(jobName)
+            : new Flow(Flow.NO_NAMESPACE, "jobs of " + Namespaces.getNamespace(jobName));
+    if (!item.isBulk()) {
+      smallStepFlows.add(flow);
+    }
+    return queue.addItem(
+        flow, item.getKind(), new Queued(item, proposed.getNowNanos()), item.isBulk());
+  }
+
+  public void addTask(Flow flow, Task task) {
+    queue.addItem(flow, task.getKind(), new Queued(task, proposed.getNowNanos()), task.isBulk());
+  }
+
+  public void removeEntry(FairQueue.Entry<Queued> entry) {
+    if (queue.removeEntry(entry) && !entry.getItem().item().isBulk()) {
+      smallStepFlows.remove(entry.getFlow());
+    }
+  }
+
+  /** Returns how many small steps for the jobs of {@code flow} wait. */
+  public int countSmallSteps(Flow flow) {
+    return smallStepFlows.count(flow);
+  }
+
+  /** The caller takes the step, and then calls {@link #chargeEntry}. */
+  public FairQueue.@Nullable Entry<Queued> pollEntry(boolean acceptsBulk) {
+    FairQueue.Entry<Queued> entry =
+        queue.pollEligibleItem(acceptsBulk, queued -> queued.item().isReady());
+    if (entry != null && !(entry.getItem().item() instanceof Task)) {
+      if (!entry.getItem().item().isBulk()) {
+        smallStepFlows.remove(entry.getFlow());
+      }
+      meters
+          .getMeter(Resource.SCHEDULING, entry.getFlow())
+          .recordWait(proposed.getNowNanos() - entry.getItem().sinceNanos());
+    }
+    return entry;
+  }
+
+  public void chargeEntry(FairQueue.Entry<Queued> entry, long cost) {
+    chargeFlow(
+        entry.getFlow(),
+        entry.getItem().item() instanceof Task task ? task.getResource() : Resource.SCHEDULING,
+        cost);
+  }
+
+  /** Charges for work that did not wait here, such as task reports. */
+  public void chargeJob(String jobName, long cost) {
+    chargeFlow(findFlow(jobName), Resource.SCHEDULING, cost);
+  }
+
+  public void chargeJob(JobState job, long cost) {
+    chargeFlow(getFlow(job), Resource.SCHEDULING, cost);
+  }
+
+  /** Charges {@code jobName} for a part of the present step, instead of that step's own flow. */
+  public void transferCost(String jobName, long cost) {
+    transferredCost += cost;
+    chargeJob(jobName, cost);
+  }
+
+  /** Returns {@link Work#readCost}, less what has been transferred. */
+  public long readOwnCost() {
+    return Work.readCost(proposed) - transferredCost;
+  }
+
+  private void chargeFlow(Flow flow, Resource resource, long cost) {
+    if (cost > 0) {
+      queue.chargeFlow(flow, cost);
+      meters.getMeter(resource, flow).usedNanos.add(cost * Work.NANOS_PER_UNIT);
+    }
+  }
+
+  public Flow findFlow(String jobName) {
+    JobState job = proposed.getState().findJob(jobName);
+    return job == null ? new Flow(Namespaces.getNamespace(jobName), "") : getFlow(job);
+  }
+
+  private static Flow getFlow(JobState job) {
+    return new Flow(Namespaces.getNamespace(job.name()), job.getTokenName());
+  }
+}

@@ -1,0 +1,271 @@
+package dev.tiller.core.decision;
+
+import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.apply.PendingHashes;
+import dev.tiller.core.state.apply.TransactionApplier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** The leader's view: the state after everything that it has proposed, and the open entry. */
+public final class ProposedState {
+  /** The controller stops adding to an entry of this size. One decision may exceed it. */
+  private static final int FULL_ENTRY_BYTES = 128 * 1024;
+
+  /** Together with an entry that is almost full, this is within the log's limit of 4 MiB. */
+  private static final int MAX_DECISION_BYTES = 3_500 * 1024;
+
+  /** A point in the open entry to which a failed decision is rolled back. */
+  public record Savepoint(
+      ClusterState state, int transactionCount, int undoCount, int entryBytes, int hashCount) {}
+
+  private final int serverId;
+  private final long term;
+  private final List<Transaction> transactions = new ArrayList<>();
+  private final List<Runnable> undoActions = new ArrayList<>();
+  private ClusterState state;
+  private boolean defersHashes;
+  private PendingHashes hashes = new PendingHashes();
+  private SealedEntry.DigestOffset digestOffset = new SealedEntry.DigestOffset();
+  private long work;
+  private long sequence;
+  private int featureLevel;
+  private int entryBytes;
+  private long baseDigest;
+  private long nowNanos;
+  private long wallMillis;
+  // The latest wall time at which the open entry had a decision.
+  private long decidedAtMillis;
+  private String tokenName = "";
+  private long surgeAfterChangeCount;
+
+  public ProposedState(ClusterState state, int serverId, long term) {
+    this.state = state;
+    this.serverId = serverId;
+    this.term = term;
+    this.sequence = state.getSequence() + 1;
+    this.featureLevel = FeatureLevels.getLevel(state);
+  }
+
+  /**
+   * Leaves the hashing of most records to {@link SealedEntry#completeEntry}. The digest of {@link
+   * #getState} is provisional from then on.
+   */
+  public void deferHashes() {
+    defersHashes = true;
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  /** Returns the sequence of the open entry. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  public int getServerId() {
+    return serverId;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public long getNowNanos() {
+    return nowNanos;
+  }
+
+  public long getWallMillis() {
+    return wallMillis;
+  }
+
+  /** Sets the monotonic and the wall time of the decisions that follow. */
+  public void setTime(long newNowNanos, long newWallMillis) {
+    decidedAtMillis = hasTransactions() ? Math.max(decidedAtMillis, wallMillis) : 0;
+    nowNanos = newNowNanos;
+    wallMillis = newWallMillis;
+  }
+
+  /** Returns the token of the request that is being decided, or an empty string. */
+  public String getTokenName() {
+    return tokenName;
+  }
+
+  public void setTokenName(String name) {
+    tokenName = name;
+  }
+
+  /** Returns how often a job's {@code surge_after} may have changed in this term. */
+  public long getSurgeAfterChangeCount() {
+    return surgeAfterChangeCount;
+  }
+
+  public void recordSurgeAfterChange() {
+    surgeAfterChangeCount++;
+  }
+
+  public boolean hasTransactions() {
+    return !transactions.isEmpty();
+  }
+
+  public boolean isEntryFull() {
+    return entryBytes >= FULL_ENTRY_BYTES;
+  }
+
+  public int getEntryBytes() {
+    return entryBytes;
+  }
+
+  /** Returns the {@link Work} of this term so far. */
+  public long getWork() {
+    return work;
+  }
+
+  /** Accounts for reads. Transactions are accounted for when they are committed. */
+  public void addWork(long amount) {
+    work += amount;
+  }
+
+  /** Runs {@code action} if the current decision is rolled back, after any later such action. */
+  public void addUndoAction(Runnable action) {
+    undoActions.add(action);
+  }
+
+  /** Call it between decisions. */
+  public void clearUndoActions() {
+    undoActions.clear();
+  }
+
+  /** Applies {@code transaction} and adds it to the open entry. If that throws, nothing changes. */
+  public void commitTransaction(Transaction transaction) {
+    baseDigest = getBaseDigest();
+    int hashCount = hashes.size();
+    try {
+      state =
+          defersHashes
+              ? TransactionApplier.applyTransaction(state, transaction, sequence, hashes)
+              : TransactionApplier.applyTransaction(state, transaction, sequence);
+    } catch (RuntimeException exception) {
+      hashes.truncate(hashCount);
+      throw exception;
+    }
+    transactions.add(transaction);
+    entryBytes += transaction.getSerializedSize();
+    work += Work.estimateWrite(transaction);
+  }
+
+  public void commitTransaction(JobWrite.Builder write) {
+    JobState old =
+        write.getJob().getBlockedReason().isEmpty() ? null : state.findJob(write.getName());
+    write.setRolloutStatusChanged(
+        old != null
+            && old.record().getRollout().getStatus() != write.getJob().getRollout().getStatus());
+    commitTransaction(Transaction.newBuilder().addJobWrites(write).build());
+  }
+
+  public void recordIncident(Incident.Kind kind, String subject, String detail) {
+    recordIncident(
+        Incident.newBuilder()
+            .setKind(kind)
+            .setServerId(serverId)
+            .setSubject(subject)
+            .setDetail(detail)
+            .build());
+  }
+
+  public void recordIncident(Incident incident) {
+    commitTransaction(
+        Transaction.newBuilder()
+            .addIncidents(incident.toBuilder().setRecordedAtMs(wallMillis))
+            .build());
+  }
+
+  public Savepoint createSavepoint() {
+    return new Savepoint(state, transactions.size(), undoActions.size(), entryBytes, hashes.size());
+  }
+
+  /** Throws if the transactions since {@code savepoint} are too large to be proposed. */
+  public void checkDecisionSize(Savepoint savepoint) {
+    int decisionBytes = entryBytes - savepoint.entryBytes();
+    if (decisionBytes > MAX_DECISION_BYTES) {
+      throw new IllegalStateException(
+          "decisionBytes=%d exceeds %d".formatted(decisionBytes, MAX_DECISION_BYTES));
+    }
+  }
+
+  public void rollBack(Savepoint savepoint) {
+    state = savepoint.state();
+    entryBytes = savepoint.entryBytes();
+    hashes.truncate(savepoint.hashCount());
+    transactions.subList(savepoint.transactionCount(), transactions.size()).clear();
+    while (undoActions.size() > savepoint.undoCount()) {
+      undoActions.removeLast().run();
+    }
+  }
+
+  /** Returns the open entry, and opens the next. */
+  public Entry sealEntry() {
+    return sealDraft().completeEntry();
+  }
+
+  /** Like {@link #sealEntry}, but leaves the completion of the entry to the caller. */
+  public SealedEntry sealDraft() {
+    Entry entry =
+        Entry.newBuilder()
+            .setFeatureLevel(featureLevel)
+            .setPredecessor(state.getHead())
+            .setProposerId(serverId)
+            .setTerm(term)
+            .setSequence(sequence)
+            .setProposedAtMs(Math.max(decidedAtMillis, wallMillis))
+            .addAllTransactions(transactions)
+            .setBaseDigest(getBaseDigest())
+            .setDigest(state.getDigest())
+            .build();
+    var sealed = new SealedEntry(entry, hashes, digestOffset);
+    openEntry(state.withHead(EntryApplier.getHeadAfter(entry)));
+    return sealed;
+  }
+
+  /** Drops the open entry and continues from {@code base}. No sequence is used twice in a term. */
+  public void restartAt(ClusterState base) {
+    digestOffset = new SealedEntry.DigestOffset();
+    openEntry(base);
+  }
+
+  private void openEntry(ClusterState base) {
+    hashes = new PendingHashes();
+    state = base;
+    sequence = Math.max(sequence, base.getSequence()) + 1;
+    featureLevel = FeatureLevels.getLevel(base);
+    transactions.clear();
+    decidedAtMillis = 0;
+    undoActions.clear();
+    entryBytes = 0;
+  }
+
+  /** Gives the open entry, which must be empty, the later sequence {@code newSequence}. */
+  public void skipToSequence(long newSequence) {
+    if (hasTransactions()) {
+      throw new IllegalStateException("the entry with sequence=%d has begun".formatted(sequence));
+    }
+    sequence = Math.max(sequence, newSequence);
+  }
+
+  /** Changes the state outside the log. */
+  public void transformState(UnaryOperator<ClusterState> function) {
+    state = function.apply(state);
+  }
+
+  private long getBaseDigest() {
+    return transactions.isEmpty() ? state.getDigest() : baseDigest;
+  }
+}

@@ -1,0 +1,264 @@
+package dev.tiller.core.jobs;
+
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.perworker.SystemVolumes;
+import dev.tiller.core.jobs.versions.JobVersions;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotOrBuilder;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job's slots are to run.
+ *
+ * @param active false if the job is to have no task
+ * @param target the current version
+ * @param fallback the version for a slot that the rollout has not reached
+ * @param stable the stable version until the rollout has succeeded, otherwise {@code target}. One
+ *     of another type counts only until the rollout is promoted; see {@link #convertType}.
+ */
+public record JobGoal(
+    JobState job,
+    boolean active,
+    JobStrategy strategy,
+    JobVersion target,
+    JobVersion fallback,
+    JobVersion stable) {
+
+  static JobGoal of(JobState job) {
+    Job record = job.record();
+    JobVersion target = job.isVisible() ? job.getCurrentVersion() : JobVersion.getDefaultInstance();
+    JobSpec spec = target.getSpec();
+    boolean active =
+        job.isVisible()
+            && !record.getStopped()
+            && record.getFinishedAtMs() == 0
+            && !JobSpecs.isTemplate(spec)
+            && (spec.getDependsOnCount() == 0 || record.getDependenciesMet());
+    // Until a revision is promoted, and after it has failed, it gets no further slots.
+    Rollout rollout = record.getRollout();
+    boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
+    JobVersion stored =
+        held || rollout.getStatus() != Rollout.Status.SUCCEEDED
+            ? job.findStableOrFallbackVersion()
+            : null;
+    JobVersion stable =
+        stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
+            ? withPriority(convertType(stored, spec.getType()), spec.getPriority())
+            : target;
+    return new JobGoal(
+        job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
+  }
+
+  /**
+   * Gives {@code version} the job's current {@code type}, unless it is a service's. Those slots
+   * keep starting on any worker, because their indexes need not be the ids of workers. A system job
+   * cannot pin a slot, so a version with a volume is always converted.
+   */
+  private static JobVersion convertType(JobVersion version, JobType type) {
+    JobSpec spec = version.getSpec();
+    return spec.getType() == type
+            || (spec.getType() == JobType.SERVICE && !Volumes.hasSlotVolume(spec))
+        ? version
+        : version.toBuilder().setSpec(version.getSpec().toBuilder().setType(type)).build();
+  }
+
+  /** A job has one priority, the current one. With another it could preempt its own tasks. */
+  private static JobVersion withPriority(JobVersion version, int priority) {
+    return version.getSpec().getPriority() == priority
+        ? version
+        : version.toBuilder().setSpec(version.getSpec().toBuilder().setPriority(priority)).build();
+  }
+
+  /** {@code edited} must differ from this goal's job only in its slots. */
+  JobGoal withJob(JobState edited) {
+    return new JobGoal(edited, active, strategy, target, fallback, stable);
+  }
+
+  /** Returns the {@link Work} of classifying one slot. */
+  int estimateClassificationWork() {
+    return Work.SLOT_CLASSIFICATION + Work.estimateMatch(getSpec().getPlacement());
+  }
+
+  public JobSpec getSpec() {
+    return target.getSpec();
+  }
+
+  JobVersion getVacancyVersion(SlotFlag vacancyFlag) {
+    return vacancyFlag == SlotFlag.STABLE_VACANCY ? stable : target;
+  }
+
+  /** Returns whether new slots get another revision than the target's. */
+  public boolean isHeld() {
+    return fallback.getRevision() != target.getRevision();
+  }
+
+  /** Returns whether only the canaries are to get the target version. */
+  public boolean isLimitedToCanaries() {
+    return !job.record().getRollout().getPromoted() && isHeld();
+  }
+
+  /** Returns whether the target is a system job and {@link #stable} was submitted as a service. */
+  public boolean isFormerService() {
+    JobVersion stored =
+        strategy.hasSlotPerWorker() && isHeld() ? job.findVersion(stable.getVersion()) : null;
+    return stored != null && stored.getSpec().getType() != JobType.SYSTEM;
+  }
+
+  /** Returns whether the empty slots outside the canaries stay empty until the promotion. */
+  public boolean isFallbackDisabled() {
+    return isHeld() && job.record().getRollout().getFallbackDisabled();
+  }
+
+  /** Returns whether the empty slot {@code index} may start {@link #stable}. */
+  boolean mayStartStableVersion(ClusterState state, int index, @Nullable Slot slot) {
+    if (isFallbackDisabled()) {
+      return false;
+    }
+    // A former service only replaces the tasks that it had, or it would run on every worker.
+    if (isFormerService()
+        && (slot == null
+            || slot.getLastEnd().getRevision() != stable.getRevision()
+            || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN)) {
+      return false;
+    }
+    return !isBoundToWorker(stable) || strategy.isRegular(state, stable.getSpec(), index, slot);
+  }
+
+  /** Returns whether a slot starts {@code version} only on the worker whose id is its index. */
+  boolean isBoundToWorker(JobVersion version) {
+    return version.getSpec().getType() == JobType.SYSTEM;
+  }
+
+  /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */
+  public boolean isTargetUnproven() {
+    return job.record().getRollout().getStatus() != Rollout.Status.SUCCEEDED
+        && !JobVersions.isStable(job, target.getRevision());
+  }
+
+  /** See {@link SlotFlag#RESTORED}. */
+  boolean isRestored(Slot slot) {
+    if (!wasRestored(slot) || stable.getRevision() == target.getRevision()) {
+      return false;
+    }
+    TaskEnd end = slot.getLastEnd();
+    return slot.hasTask()
+        ? slot.getTask().getRevision() != target.getRevision()
+        : end.getReason() != StopReason.UPDATED
+            && (end.getRevision() != target.getRevision() || slot.getFailureCount() == 0);
+  }
+
+  /** Also returns true if the rollout has updated {@code slot} again since. */
+  public boolean wasRestored(Slot slot) {
+    return slot.getRestoredRolloutVersion() == job.record().getRollout().getVersion();
+  }
+
+  /** Returns whether the empty {@code slot} continues with the target version. */
+  boolean isUpdating(Slot slot) {
+    TaskEnd end = slot.getLastEnd();
+    return !isRestored(slot)
+        && !(isHeld() && isExtra(slot.getIndex()))
+        && (end.getRevision() == target.getRevision()
+            || (end.getReason() == StopReason.UPDATED && !isLimitedToCanaries()));
+  }
+
+  /**
+   * Returns whether a stop of the job has yet to end {@code task}, although a new run has begun.
+   */
+  boolean precedesLastStop(Task task) {
+    return task.getJobVersion() < job.record().getLastStopVersion() && !Slots.isStopping(task);
+  }
+
+  public boolean isExtra(int index) {
+    return strategy.movesTasks() && index >= getSpec().getCount();
+  }
+
+  /** An extra slot runs {@link #fallback}, and would serve from a new, empty volume. */
+  public boolean allowsExtraSlots() {
+    return !Volumes.hasSlotVolume(fallback.getSpec());
+  }
+
+  /** Returns whether a version that an empty slot may get has a volume. */
+  public boolean usesVolumes() {
+    return Volumes.hasSlotVolume(getSpec()) || Volumes.hasSlotVolume(stable.getSpec());
+  }
+
+  /** Returns the worker on which an empty slot stays if {@code version} fits there, or -1. */
+  public int findOwnWorkerId(
+      ClusterState state, int index, @Nullable Slot slot, JobVersion version) {
+    if (isBoundToWorker(version)) {
+      return index;
+    }
+    if (slot != null && isPinned(slot)) {
+      WorkerState worker = state.findWorker(slot.getVolume().getWorkerName());
+      return worker == null ? -1 : worker.id();
+    }
+    if (slot == null || !slot.hasLastEnd() || isAvoidingWorker(slot)) {
+      return -1;
+    }
+    TaskEnd end = slot.getLastEnd();
+    boolean stays =
+        end.getReason() == StopReason.LEASE_EXPIRED
+            || end.getReason() == StopReason.LOST
+            || TaskEnds.isFailure(end.getReason(), getSpec().getType());
+    return stays ? end.getWorkerId() : -1;
+  }
+
+  /** Returns how many vacancies one pass examines. Pinned ones cannot stand in for each other. */
+  int getVacancyWindow() {
+    return usesVolumes() ? 16 * JobEdit.MAX_SLOT_COUNT : JobEdit.MAX_SLOT_COUNT;
+  }
+
+  /** Returns whether the slot's volume keeps it on one worker. */
+  public boolean isPinned(@Nullable Slot slot) {
+    return slot != null
+        && (isPinned(slot, getSpec()) || (isPinned(slot, fallback.getSpec()) && !isUpdating(slot)));
+  }
+
+  /** Returns whether a task of {@code spec} cannot start, because its worker lacks the volume. */
+  public boolean isVolumeMissing(ClusterState state, SlotOrBuilder slot, JobSpec spec) {
+    if (!slot.getVolume().getMissing() || !Volumes.hasSlotVolume(spec)) {
+      return false;
+    }
+    WorkerState worker = strategy.hasSlotPerWorker() ? state.findWorker(slot.getIndex()) : null;
+    return worker == null || Volumes.isOnWorker(slot, worker.info());
+  }
+
+  /** A system job's slot has one worker anyway; see {@link SystemVolumes}. */
+  public boolean isPinned(SlotOrBuilder slot, JobSpec spec) {
+    return slot.hasVolume() && Volumes.hasSlotVolume(spec) && !strategy.hasSlotPerWorker();
+  }
+
+  /** Returns whether an empty slot prefers any worker to that of its last task. */
+  boolean isAvoidingWorker(Slot slot) {
+    return slot.getLastEnd().getReason() == StopReason.WORKER_STOPPED
+        || slot.getWorkerFailureCount()
+            >= Math.max(1, getSpec().getRestart().getAttemptsPerWorker())
+        || isOnLastAttempt(slot);
+  }
+
+  /** One faulty worker must not use up all attempts, unless the job asks for all on one worker. */
+  boolean isOnLastAttempt(Slot slot) {
+    int maxAttempts = TaskEnds.getMaxAttempts(job, slot);
+    return !strategy.hasSlotPerWorker()
+        && slot.getWorkerFailureCount() > 0
+        && (slot.getLastEnd().getRevision() == target.getRevision()
+            || slot.getLastEnd().getRevision() == fallback.getRevision())
+        && slot.getFailureCount() == maxAttempts - 1
+        && getSpec().getRestart().getAttemptsPerWorker() <= maxAttempts;
+  }
+}

@@ -1,0 +1,556 @@
+package dev.tiller.core.jobs;
+
+import static dev.tiller.core.jobs.SlotClassifier.UPDATE_FLAGS;
+import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
+import static dev.tiller.core.jobs.SlotFlag.TARGET_VACANCY;
+
+import dev.tiller.core.controller.queue.BulkWindow;
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.counted.MoveDestinations;
+import dev.tiller.core.jobs.perworker.BlockingTasks;
+import dev.tiller.core.jobs.perworker.SystemVolumes;
+import dev.tiller.core.jobs.repair.JobRepair;
+import dev.tiller.core.jobs.rollout.AvailabilityBudget;
+import dev.tiller.core.jobs.rollout.Rollouts;
+import dev.tiller.core.jobs.schedule.Dependencies;
+import dev.tiller.core.jobs.schedule.Templates;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.placement.PlacementQueue;
+import dev.tiller.core.placement.Placer;
+import dev.tiller.core.placement.WorkerRequest;
+import dev.tiller.core.placement.search.Moves;
+import dev.tiller.core.state.JobState;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one job towards its spec in bounded passes. A pass classifies the slots that changed, and
+ * writes those that need it. Choosing workers for empty slots is left to the {@link Placer}.
+ */
+public final class Reconciler {
+  private static final int CLASSIFICATION_WORK_PER_PASS = Work.MILLISECOND / 3;
+
+  /** A job at rest keeps its table if building that again would cost more than this. */
+  private static final int MAX_REBUILD_WORK = 128;
+
+  /** A job with more slots than this left to change is bulk work. */
+  private static final int MAX_SMALL_CHANGE_COUNT = 512;
+
+  /** Ends a rebalance whose moved tasks keep missing their destinations. */
+  private static final int MAX_FINAL_SEARCH_COUNT = 3;
+
+  /** A job with one of these waits for another slot, or for a worker's return. */
+  private static final long WAITING_FLAGS =
+      SlotFlag.createMask(
+          SlotFlag.OUTDATED,
+          SlotFlag.DRAINING,
+          SlotFlag.MISPLACED,
+          SlotFlag.UNBALANCED,
+          SlotFlag.SURPLUS_AVAILABLE,
+          SlotFlag.SURPLUS_EXTRA,
+          SlotFlag.UPDATE_BLOCKED,
+          SlotFlag.RESTART_DUE,
+          SlotFlag.UNREACHABLE);
+
+  private static final List<SlotFlag> CHANGE_FLAGS =
+      List.of(
+          SlotFlag.SIGNAL_DUE,
+          SlotFlag.SURPLUS,
+          SlotFlag.SURPLUS_AVAILABLE,
+          SlotFlag.SURPLUS_EXTRA,
+          SlotFlag.EVICTED,
+          SlotFlag.OBSOLETE,
+          SlotFlag.OUTDATED_UNAVAILABLE,
+          SlotFlag.OUTDATED,
+          SlotFlag.DRAINING,
+          SlotFlag.MISPLACED,
+          SlotFlag.UNBALANCED,
+          SlotFlag.REPLACEABLE,
+          SlotFlag.BACKING_OFF,
+          TARGET_VACANCY,
+          STABLE_VACANCY);
+
+  private final ProposedState proposed;
+  private final JobQueue queue;
+  private final PlacementQueue placements;
+  private final TrackedJobs trackedJobs;
+  private final WorkerWatcher workerWatcher;
+  private final FinishedJobs finishedJobs;
+  private final BulkWindow bulkWindow;
+  private final HeldJobs heldJobs;
+  private final Rollouts rollouts;
+
+  public Reconciler(
+      ProposedState proposed,
+      JobQueue queue,
+      PlacementQueue placements,
+      TrackedJobs trackedJobs,
+      WorkerWatcher workerWatcher,
+      FinishedJobs finishedJobs,
+      BulkWindow bulkWindow,
+      HeldJobs heldJobs) {
+    this.heldJobs = heldJobs;
+    this.proposed = proposed;
+    this.queue = queue;
+    this.placements = placements;
+    this.trackedJobs = trackedJobs;
+    this.workerWatcher = workerWatcher;
+    this.finishedJobs = finishedJobs;
+    this.bulkWindow = bulkWindow;
+    this.rollouts = new Rollouts(proposed, queue);
+  }
+
+  /** Takes one pass over the job, and queues it again if that was not enough. */
+  void reconcileJob(String name) {
+    JobState job = proposed.getState().findJob(name);
+    if (job == null) {
+      forgetJob(name);
+    } else if (!job.record().getQuarantineReason().isEmpty()) {
+      forgetJob(name);
+      JobRepair.advanceStops(proposed, queue, job);
+    } else if (!job.record().getPurged() && !job.isVisible()) {
+      JobRepair.repairJob(proposed, job);
+      queue.markDirty(name);
+    } else if (!job.record().getPurged() && job.record().getFinishedAtMs() != 0) {
+      forgetJob(name);
+      finishedJobs.addJob(job);
+    } else {
+      JobGoal goal = JobGoal.of(job);
+      reconcileSlots(goal, trackJob(goal));
+    }
+  }
+
+  /** Drops all that is remembered of the job, other than its place in the queue. */
+  void forgetJob(String name) {
+    untrackJob(name);
+    queue.cancelTimers(name);
+    placements.setSystemJob(name, null);
+    placements.setRequest(name, null);
+  }
+
+  /** Implements {@link Placer.Client#fillSlots}. */
+  @Nullable WorkerRequest fillSlots(String name, List<Integer> workerIds) {
+    JobState job = proposed.getState().findJob(name);
+    JobGoal goal = job == null ? null : JobGoal.of(job);
+    if (goal == null
+        || !goal.active()
+        || !goal.job().record().getQuarantineReason().isEmpty()
+        || holdJob(goal)) {
+      return null;
+    }
+    if (SystemVolumes.moveVolumes(proposed, goal, () -> workerIds.stream().mapToInt(id -> id))) {
+      queue.markDirty(name);
+      return null;
+    }
+    TrackedJob tracked = trackJob(goal);
+    SlotTable table = tracked.table;
+    boolean current = refreshTable(goal, tracked) != null;
+    SlotClassifier classifier = createClassifier(goal, tracked);
+    var edit = new JobEdit(proposed, goal, tracked, placements);
+    var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
+    if (goal.isBoundToWorker(goal.getVacancyVersion(table.getFirstVacancyFlag()))) {
+      decisions.fillWorkerSlots(classifier, workerIds);
+    } else {
+      // Only a current table tells which extra slots are needed.
+      int indexLimit = current ? Integer.MAX_VALUE : goal.getSpec().getCount();
+      decisions.fillVacancies(classifier, workerIds, indexLimit);
+    }
+    proposed.addWork(classifier.getWork());
+    JobGoal edited = commitEdit(goal, edit);
+    if (refreshTable(edited, tracked) == null) {
+      continueLater(edited, table);
+    } else {
+      updateBlockedReason(edited, table);
+      queue.setLarge(name, isLarge(table));
+      untrackIfAtRest(edited, tracked);
+    }
+    return WorkerRequests.createRequest(proposed, edited, tracked);
+  }
+
+  private void reconcileSlots(JobGoal goal, TrackedJob tracked) {
+    String name = goal.job().name();
+    AvailabilityBudget budget = refreshTable(goal, tracked);
+    if (budget == null) {
+      continueLater(goal, tracked.table);
+      return;
+    }
+    boolean mayStart = goal.active() && !holdJob(goal);
+    int vacancyLimit = SystemVolumes.getVacancyLimit(goal);
+    if (mayStart
+        && SystemVolumes.moveVolumes(
+            proposed,
+            goal,
+            () -> tracked.table.streamIndexes(SlotFlag.LOCAL_VACANCY).limit(vacancyLimit))) {
+      queue.markDirty(name);
+      return;
+    }
+    // A start checks its worker in the state, but a stop and a rollout's status rely on the flags.
+    boolean deferred = goal.active() && workerWatcher.hasPendingChanges(tracked);
+    if (deferred) {
+      workerWatcher.deferJob(name);
+    }
+    if (mayStart && !deferred && rollouts.advanceRollout(goal, tracked)) {
+      reconcileJob(name);
+      return;
+    }
+    // A slot that does not fit its worker changes no record, but may let the rollout succeed.
+    boolean needsPass =
+        mayStart
+            && goal.strategy().hasSlotPerWorker()
+            && tracked.table.getCount(SlotFlag.LOCAL_VACANCY) > 0;
+    // An edit writes a slot once, so the end of a shutdown delay postpones what else the slot
+    // needs.
+    needsPass |= tracked.table.getCount(SlotFlag.SIGNAL_DUE) > 0;
+    var edit = new JobEdit(proposed, goal, tracked, placements);
+    var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
+    decisions.endShutdownDelays();
+    if (!deferred) {
+      decisions.stopUnwantedTasks(budget);
+    }
+    if (mayStart && !deferred) {
+      decisions.moveTasks(budget);
+      Moves moves = findUpdateMoves(goal, tracked, budget);
+      if (moves != null) {
+        decisions.updateTasks(budget, moves);
+      }
+      decisions.restartUnhealthyTasks(budget);
+    }
+    if (mayStart) {
+      decisions.startLocalTasks(vacancyLimit);
+    }
+    if (!deferred) {
+      decisions.stopExtraTasks(budget);
+    }
+    decisions.markExtraTasks();
+    needsPass |= edit.isFull();
+    JobGoal edited = commitEdit(goal, edit);
+    if (edit.hasEdits() && refreshTable(edited, tracked) == null) {
+      continueLater(goal, tracked.table);
+      return;
+    }
+    queue.setLarge(name, isLarge(tracked.table));
+    // A stable task that has just started may become a canary, and may fail before its first
+    // report.
+    needsPass |=
+        edit.hasEdits()
+            && goal.isLimitedToCanaries()
+            && tracked.table.getCount(SlotFlag.OUTDATED_UNAVAILABLE) > 0;
+    if (needsPass) {
+      queue.markDirty(name);
+    }
+    finishPass(edited, tracked);
+  }
+
+  private void finishPass(JobGoal goal, TrackedJob tracked) {
+    String name = goal.job().name();
+    SlotTable table = tracked.table;
+    long delayMillis = table.getDelayMillis(proposed.getNowNanos());
+    if (delayMillis != Long.MAX_VALUE && table.getCount(SlotFlag.BACKING_OFF) > 0) {
+      queue.markRestartAfter(name, delayMillis);
+    } else if (delayMillis != Long.MAX_VALUE) {
+      queue.markDirtyAfter(name, delayMillis);
+    }
+    if (tracked.hasMoves
+        && !table.hasAny(UPDATE_FLAGS)
+        && goal.job().record().getRebalanceSequence() == 0) {
+      tracked.hasMoves = false;
+      placements.forgetMoves(name);
+    }
+    untrackIfAtRest(goal, tracked);
+    if (!goal.active()) {
+      placements.setRequest(name, null);
+      reconcileInactiveJob(goal.job(), table);
+    } else if (isEmptyChild(goal, table)) {
+      finishJob(goal.job(), true, "the count is 0, so no slot has completed");
+    } else if (isBatchEnded(goal, table)) {
+      finishJob(goal.job(), table.getCount(SlotFlag.ABANDONED) > 0, "");
+    } else {
+      updateBlockedReason(goal, table);
+      endRebalance(goal, tracked);
+      requestWorkers(goal, tracked);
+      alternateVersions(goal, table);
+    }
+  }
+
+  private void untrackIfAtRest(JobGoal goal, TrackedJob tracked) {
+    Job record = goal.job().record();
+    SlotTable table = tracked.table;
+    boolean waits =
+        goal.active()
+            && (table.hasAny(WAITING_FLAGS)
+                || table.getExtraCount() > 0
+                || record.getRebalanceSequence() != 0
+                || (record.hasRollout()
+                    && record.getRollout().getStatus() != Rollout.Status.SUCCEEDED));
+    if (!waits
+        && table.countVacancies() == 0
+        && table.getDelayMillis(proposed.getNowNanos()) == Long.MAX_VALUE
+        && !(goal.active() && goal.strategy().hasSlotPerWorker())
+        && goal.job().slots().size() <= MAX_REBUILD_WORK / goal.estimateClassificationWork()) {
+      untrackJob(goal.job().name());
+    }
+  }
+
+  private void alternateVersions(JobGoal goal, SlotTable table) {
+    String name = goal.job().name();
+    boolean keepsSelection =
+        goal.isFormerService()
+            && table
+                .streamIndexes(SlotFlag.SELECTED_CANARY)
+                .anyMatch(new BlockingTasks(proposed, goal, table)::isWorkerReserved);
+    long delayMillis =
+        table.canaries.alternateVersions(
+            goal, proposed.getNowNanos(), placements.isAwaitingVictims(name), keepsSelection);
+    if (delayMillis == 0) {
+      queue.markDirty(name);
+    } else if (delayMillis != Long.MAX_VALUE) {
+      queue.markDirtyAfter(name, delayMillis);
+    }
+  }
+
+  private void requestWorkers(JobGoal goal, TrackedJob tracked) {
+    SlotTable table = tracked.table;
+    boolean isHeld = holdJob(goal);
+    if (!isHeld && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
+      announceRequest(goal, table);
+    } else {
+      placements.setRequest(
+          goal.job().name(), isHeld ? null : WorkerRequests.createRequest(proposed, goal, tracked));
+    }
+  }
+
+  private void announceRequest(JobGoal goal, SlotTable table) {
+    JobSpec spec = goal.getVacancyVersion(table.getFirstVacancyFlag()).getSpec();
+    placements.announceRequest(goal.job().name(), spec, table.countVacancies());
+  }
+
+  private void reconcileInactiveJob(JobState job, SlotTable table) {
+    Job record = job.record();
+    boolean idle = !table.hasAny(SlotFlag.LIVE.mask | SlotFlag.SURPLUS.mask);
+    if (record.getPurged()) {
+      if (idle) {
+        // The remaining slots have volumes, which a new job of this name will use.
+        if (job.slots().size() == 0) {
+          proposed.commitTransaction(
+              JobWrite.newBuilder()
+                  .setName(job.name())
+                  .setDeleteJob(true)
+                  .setDeletionUnreported(proposed.getState().getNamespaces().isFormerJob(job)));
+        }
+        forgetJob(job.name());
+        finishedJobs.removeJob(job.name());
+        queue.notifyWatchers(job.name());
+      }
+    } else if (record.getStopped()) {
+      if (idle) {
+        finishJob(job, false, "");
+      }
+    } else if (JobSpecs.isTemplate(job.getSpec())) {
+      if (job.getSpec().hasSchedule()) {
+        Templates.launchDueChild(
+            proposed, queue, job, (child, reason) -> finishJob(child, true, reason));
+      }
+    } else if (idle) {
+      String failure = Dependencies.checkDependencies(proposed, queue, job);
+      if (failure != null) {
+        finishJob(job, true, failure);
+      }
+    }
+  }
+
+  /** Such a child would hold up its template's launches and its dependents for ever. */
+  private static boolean isEmptyChild(JobGoal goal, SlotTable table) {
+    return goal.getSpec().getCount() == 0
+        && goal.strategy().runsToCompletion()
+        && table.getCount(SlotFlag.LIVE) == 0
+        && JobSpecs.findTemplateName(goal.job().name()) != null;
+  }
+
+  private static boolean isBatchEnded(JobGoal goal, SlotTable table) {
+    return goal.strategy().runsToCompletion()
+        && goal.getSpec().getCount() > 0
+        && table.getCount(SlotFlag.LIVE) == 0
+        && table.getCount(SlotFlag.COMPLETED) + table.getCount(SlotFlag.ABANDONED)
+            == goal.getSpec().getCount();
+  }
+
+  private void finishJob(JobState job, boolean failed, String reason) {
+    writeRecord(
+        job.name(),
+        job.record().toBuilder()
+            .setFinishedAtMs(proposed.getWallMillis())
+            .setFailed(failed)
+            .setBlockedReason(reason));
+    forgetJob(job.name());
+    finishedJobs.addJob(getJob(job.name()));
+    queue.notifyWatchers(job.name());
+  }
+
+  /** Returns the budget, or null if the table needs another pass to become current. */
+  private @Nullable AvailabilityBudget refreshTable(JobGoal goal, TrackedJob tracked) {
+    SlotClassifier classifier = createClassifier(goal, tracked);
+    SlotTable table = tracked.table;
+    AvailabilityBudget budget =
+        AvailabilityBudget.compute(goal, table, classifier, CLASSIFICATION_WORK_PER_PASS);
+    proposed.addWork(classifier.getWork());
+    return budget;
+  }
+
+  /** A rebalance waits for a running rollout, which restores the spread by itself. */
+  private static boolean isRebalancing(JobGoal goal) {
+    Job record = goal.job().record();
+    return record.getRebalanceSequence() != 0
+        && goal.active()
+        && record.getRollout().getStatus() != Rollout.Status.RUNNING;
+  }
+
+  private SlotClassifier createClassifier(JobGoal goal, TrackedJob tracked) {
+    Job record = goal.job().record();
+    if (tracked.hasStaleMoves) {
+      tracked.hasStaleMoves = false;
+      placements.forgetMoves(goal.job().name());
+    }
+    Moves moves =
+        isRebalancing(goal) ? findMoves(goal, tracked, -record.getRebalanceSequence()) : null;
+    if (!Objects.equals(moves, tracked.rebalanceMoves)) {
+      tracked.rebalanceMoves = moves;
+      tracked.destinations =
+          moves == null ? null : new MoveDestinations(moves, proposed.getState().getLastTaskId());
+    }
+    return new SlotClassifier(
+        proposed.getState(),
+        goal,
+        tracked.rebalanceMoves,
+        proposed.getNowNanos(),
+        proposed.getWallMillis());
+  }
+
+  /** Returns the tasks that an update must not replace in place, or null until they are known. */
+  private @Nullable Moves findUpdateMoves(
+      JobGoal goal, TrackedJob tracked, AvailabilityBudget budget) {
+    // A job has one search for moves, which a second would cancel.
+    if (isRebalancing(goal)) {
+      return tracked.rebalanceMoves;
+    }
+    return goal.getSpec().getPlacement().getSpread().isEmpty()
+            || !goal.strategy().movesTasks()
+            || !tracked.table.hasAny(UPDATE_FLAGS)
+            || budget.getRolloutAllowance() == 0
+        ? Moves.NONE
+        : findMoves(goal, tracked, goal.job().record().getRollout().getVersion());
+  }
+
+  private @Nullable Moves findMoves(JobGoal goal, TrackedJob tracked, long key) {
+    tracked.hasMoves = true;
+    return placements.findMoves(goal.job(), key);
+  }
+
+  /** If a moved task has missed its destination, the rebalance searches again instead. */
+  private void endRebalance(JobGoal goal, TrackedJob tracked) {
+    String name = goal.job().name();
+    MoveDestinations destinations = tracked.destinations;
+    if (destinations == null
+        || tracked.table.hasAny(
+            SlotFlag.UNBALANCED.mask | SlotFlag.UNBALANCED_UNREACHABLE.mask | SlotFlag.MOVING.mask)
+        || workerWatcher.hasPendingChanges(tracked)) {
+      return;
+    }
+    if (tracked.finalSearchCount >= MAX_FINAL_SEARCH_COUNT
+        || !destinations.hasRemainingMoves(proposed, goal)) {
+      tracked.finalSearchCount = 0;
+      writeRecord(name, getJob(name).record().toBuilder().clearRebalanceSequence());
+      queue.markDirty(name);
+    } else if (destinations.hasDisconnectedWorker(proposed.getState())) {
+      queue.markDirtyAfter(name, MoveDestinations.POLL_INTERVAL_MILLIS);
+    } else if (tracked.table.getExtraCount() > 0
+        || tracked.table.findNext(SlotFlag.LIVE, goal.getSpec().getCount()) < 0) {
+      // Otherwise the search waits for former extra slots, which may hold a destination's room.
+      tracked.finalSearchCount++;
+      tracked.hasStaleMoves = true;
+      queue.markDirty(name);
+    }
+  }
+
+  /** While the job has vacancies, the hold or else their placement gives the reason. */
+  private void updateBlockedReason(JobGoal goal, SlotTable table) {
+    Job record = goal.job().record();
+    String reason = WaitReasons.explainEmptySlots(goal.job(), table);
+    if (table.countVacancies() == 0 && !record.getBlockedReason().equals(reason)) {
+      writeRecord(
+          goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());
+    } else if (table.countVacancies() > 0
+        && heldJobs.isClusterHeld()
+        && !record.getBlockedReason().equals(WaitReasons.START_HOLD)) {
+      writeRecord(
+          goal.job().name(),
+          record.toBuilder()
+              .setBlockedReason(WaitReasons.START_HOLD)
+              .setWaitingSinceUs(placements.assignWaitingSinceMicros(goal.job().name())));
+    }
+  }
+
+  private static boolean isLarge(SlotTable table) {
+    int changeCount = 0;
+    for (int index = 0; index < CHANGE_FLAGS.size(); index++) {
+      changeCount += table.getCount(CHANGE_FLAGS.get(index));
+    }
+    return changeCount > MAX_SMALL_CHANGE_COUNT;
+  }
+
+  /** Returns whether the active job may start no task now. If so, it gets a pass once it may. */
+  private boolean holdJob(JobGoal goal) {
+    boolean isHeld = heldJobs.isJobHeld(goal.job());
+    if (isHeld) {
+      heldJobs.addJob(getJob(goal.job().name()));
+    }
+    return isHeld;
+  }
+
+  private void continueLater(JobGoal goal, SlotTable table) {
+    String name = goal.job().name();
+    queue.setLarge(name, true);
+    queue.markDirty(name);
+    if (goal.active() && !holdJob(goal)) {
+      announceRequest(goal, table);
+    } else {
+      placements.setRequest(name, null);
+    }
+  }
+
+  private TrackedJob trackJob(JobGoal goal) {
+    boolean system = goal.active() && goal.strategy().hasSlotPerWorker();
+    placements.setSystemJob(goal.job().name(), system ? goal.getSpec() : null);
+    return trackedJobs.trackJob(goal.job().name(), system, workerWatcher.getChangeCount());
+  }
+
+  private void untrackJob(String name) {
+    TrackedJob tracked = trackedJobs.removeJob(name);
+    if (tracked != null && tracked.hasMoves) {
+      placements.forgetMoves(name);
+    }
+    queue.setLarge(name, false);
+  }
+
+  private JobGoal commitEdit(JobGoal goal, JobEdit edit) {
+    if (!edit.commitWrite()) {
+      return goal;
+    }
+    edit.getWrittenSlots().forEach(slot -> bulkWindow.recordOrder(slot.getTask().getId()));
+    return goal.withJob(getJob(goal.job().name()));
+  }
+
+  private void writeRecord(String name, Job.Builder record) {
+    proposed.commitTransaction(JobWrite.newBuilder().setName(name).setJob(record));
+  }
+
+  private JobState getJob(String name) {
+    return Objects.requireNonNull(proposed.getState().findJob(name), name);
+  }
+}

@@ -1,0 +1,636 @@
+package dev.tiller.core.jobs;
+
+import static dev.tiller.core.jobs.SlotFlag.ABANDONED;
+import static dev.tiller.core.jobs.SlotFlag.AWAITED;
+import static dev.tiller.core.jobs.SlotFlag.BACKING_OFF;
+import static dev.tiller.core.jobs.SlotFlag.CANARY_CANDIDATE;
+import static dev.tiller.core.jobs.SlotFlag.COMPLETED;
+import static dev.tiller.core.jobs.SlotFlag.DRAINING;
+import static dev.tiller.core.jobs.SlotFlag.EVICTED;
+import static dev.tiller.core.jobs.SlotFlag.EXTRA_AVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.EXTRA_OUTDATED;
+import static dev.tiller.core.jobs.SlotFlag.EXTRA_SILENT;
+import static dev.tiller.core.jobs.SlotFlag.EXTRA_UNMARKED;
+import static dev.tiller.core.jobs.SlotFlag.EXTRA_UPDATED;
+import static dev.tiller.core.jobs.SlotFlag.FAILED_ON_NEW_WORKER;
+import static dev.tiller.core.jobs.SlotFlag.FAILING;
+import static dev.tiller.core.jobs.SlotFlag.FAILING_EXEMPT;
+import static dev.tiller.core.jobs.SlotFlag.LIVE;
+import static dev.tiller.core.jobs.SlotFlag.LOCAL_VACANCY;
+import static dev.tiller.core.jobs.SlotFlag.MISPLACED;
+import static dev.tiller.core.jobs.SlotFlag.MOVING;
+import static dev.tiller.core.jobs.SlotFlag.OBSOLETE;
+import static dev.tiller.core.jobs.SlotFlag.ON_OTHER_WORKER;
+import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
+import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
+import static dev.tiller.core.jobs.SlotFlag.REGULAR;
+import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
+import static dev.tiller.core.jobs.SlotFlag.RESTORED;
+import static dev.tiller.core.jobs.SlotFlag.RETAINED;
+import static dev.tiller.core.jobs.SlotFlag.SELECTED_CANARY;
+import static dev.tiller.core.jobs.SlotFlag.SIGNAL_DUE;
+import static dev.tiller.core.jobs.SlotFlag.SILENT;
+import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
+import static dev.tiller.core.jobs.SlotFlag.STARTING;
+import static dev.tiller.core.jobs.SlotFlag.SURPLUS;
+import static dev.tiller.core.jobs.SlotFlag.SURPLUS_AVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.SURPLUS_EXTRA;
+import static dev.tiller.core.jobs.SlotFlag.TARGET_VACANCY;
+import static dev.tiller.core.jobs.SlotFlag.UNAVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.UNBALANCED;
+import static dev.tiller.core.jobs.SlotFlag.UNBALANCED_UNREACHABLE;
+import static dev.tiller.core.jobs.SlotFlag.UNPLACEABLE;
+import static dev.tiller.core.jobs.SlotFlag.UNREACHABLE;
+import static dev.tiller.core.jobs.SlotFlag.UPDATED;
+import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
+import static dev.tiller.core.jobs.SlotFlag.UPDATE_BLOCKED;
+import static dev.tiller.core.jobs.SlotFlag.UPDATE_DEFERRED;
+import static dev.tiller.core.jobs.SlotFlag.VACATED_CANDIDATE;
+
+import dev.tiller.core.decision.EquivalentRevisions;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.JobStrategy.Departure;
+import dev.tiller.core.jobs.rollout.CanaryHealth;
+import dev.tiller.core.model.CheckFailure;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Placement;
+import dev.tiller.core.model.RestartPolicy;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.placement.search.Moves;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.LongStops;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.collections.IntTrie;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the flags of one slot from one state. It reads no other slot of the job. */
+public final class SlotClassifier {
+  /** A rollout fails once one slot has failed this often in a row with the new revision. */
+  private static final int ROLLOUT_FAILURE_COUNT = 3;
+
+  static final long UPDATE_FLAGS = SlotFlag.createMask(OUTDATED, OUTDATED_UNAVAILABLE);
+
+  private static final long REGULAR_ONLY_FLAGS =
+      SlotFlag.createMask(
+          UNAVAILABLE,
+          STARTING,
+          UPDATE_BEGUN,
+          UPDATED,
+          AWAITED,
+          SILENT,
+          COMPLETED,
+          ABANDONED,
+          CANARY_CANDIDATE,
+          VACATED_CANDIDATE,
+          UPDATE_DEFERRED,
+          PRIOR_VACANCY,
+          MOVING,
+          SlotFlag.REPLACEMENT_SUSPENDED);
+
+  /**
+   * Everything that flags depend on, other than the slot, its worker, the counts and the time.
+   *
+   * @param rebalanceSequence not 0 once the moves of that rebalance are known
+   */
+  record Inputs(
+      boolean active,
+      boolean purged,
+      boolean stopForced,
+      long targetRevision,
+      List<Long> equivalentRevisions,
+      long fallbackRevision,
+      long stableRevision,
+      boolean limitedToCanaries,
+      boolean retainsSlots,
+      boolean awaitsManualPromotion,
+      long rolloutVersion,
+      RestartPolicy restart,
+      long progressDeadlineMillis,
+      boolean surgesAfterSilence,
+      long rebalanceSequence,
+      Moves moves) {}
+
+  private final ClusterState state;
+  private final JobGoal goal;
+  private final JobState job;
+  private final JobSpec spec;
+  private final JobStrategy strategy;
+  private final Moves moves;
+  private final Inputs inputs;
+  private final long nowNanos;
+  private final long wallMillis;
+  private final int workPerSlot;
+  private long work;
+  private long delayMillis;
+
+  /** {@code moves} are those of the job's rebalance, if they are known. */
+  SlotClassifier(
+      ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
+    this.state = state;
+    this.goal = goal;
+    this.job = goal.job();
+    this.spec = goal.getSpec();
+    this.strategy = goal.strategy();
+    this.moves = moves == null ? Moves.NONE : moves;
+    this.nowNanos = nowNanos;
+    this.wallMillis = wallMillis;
+    this.workPerSlot = goal.estimateClassificationWork();
+    this.inputs =
+        new Inputs(
+            goal.active(),
+            job.record().getPurged(),
+            job.record().getStopForced(),
+            goal.target().getRevision(),
+            job.record().getEquivalentRevisionsList(),
+            goal.fallback().getRevision(),
+            goal.stable().getRevision(),
+            goal.isLimitedToCanaries(),
+            strategy.hasSlotPerWorker() && goal.isTargetUnproven(),
+            job.record().getRollout().getStatus() == Rollout.Status.AWAITING_PROMOTION
+                && !spec.getUpdate().getAutoPromote(),
+            job.record().getRollout().getVersion(),
+            spec.getRestart(),
+            spec.getUpdate().getProgressDeadlineMs(),
+            spec.getSurgeAfterMs() > 0 && goal.allowsExtraSlots(),
+            moves == null ? 0 : job.record().getRebalanceSequence(),
+            this.moves);
+  }
+
+  Inputs getInputs() {
+    return inputs;
+  }
+
+  IntTrie<Slot> getSlots() {
+    return job.slots();
+  }
+
+  /** Returns how many slots from index 0 up are regular, whatever the workers. */
+  int getRegularCount() {
+    return goal.active() ? spec.getCount() : 0;
+  }
+
+  /** Visits the index of each slot that a worker may add to the job. */
+  void forEachWorkerSlot(IntConsumer action) {
+    if (goal.active() && strategy.hasSlotPerWorker()) {
+      state.getWorkers().forEachChangedKey(IntTrie.empty(), action);
+    }
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Returns the {@link Work} of all classifications so far. */
+  public long getWork() {
+    return work;
+  }
+
+  /** Returns the time for which the last classification holds, or Long.MAX_VALUE. */
+  long getDelayMillis() {
+    return delayMillis;
+  }
+
+  /** If {@code selected} is true, a candidate is classified as a canary. */
+  long classifySlot(int index, int extraCount, boolean selected) {
+    work += workPerSlot;
+    delayMillis = Long.MAX_VALUE;
+    Slot slot = job.slots().get(index);
+    long flags = slot != null && slot.hasTask() ? LIVE.mask | classifyShutdown(slot) : 0;
+    if (!goal.active()) {
+      return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
+    }
+    flags |= slot == null ? 0 : classifyHealthRestart(slot);
+    if (slot != null && slot.hasTask()) {
+      flags |= classifyPosition(index, slot.getTask());
+      flags |= goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
+    }
+    if (strategy.isRegular(state, spec, index, slot)) {
+      return flags
+          | REGULAR.mask
+          | applyExemption(index, slot, classifyDesiredSlot(index, slot, selected));
+    }
+    if (strategy.hasSlotPerWorker()) {
+      return flags | classifyIneligibleSlot(index, slot);
+    }
+    if (!strategy.movesTasks() || index >= spec.getCount() + extraCount) {
+      return (flags & ~EXTRA_UNMARKED.mask) | (slot == null ? 0 : classifySurplusSlot(slot));
+    }
+    return flags | classifyExtraSlot(index, slot);
+  }
+
+  private long classifyHealthRestart(Slot slot) {
+    Task task = slot.getTask();
+    if (task.getCheckFailure() == CheckFailure.AT_THRESHOLD && !Slots.isStopping(task)) {
+      WorkerState worker = state.findWorker(task.getWorkerId());
+      return SlotFlag.RESTART_DUE.maskIf(worker != null && isReachable(worker, task));
+    }
+    long elapsedMillis = wallMillis - slot.getUnhealthyStopAtMs();
+    return SlotFlag.RESTARTING.maskIf(
+        slot.getUnhealthyStopAtMs() != 0
+            && Math.abs(elapsedMillis) < inputs.progressDeadlineMillis()
+            && !isOver(inputs.progressDeadlineMillis() - elapsedMillis));
+  }
+
+  private long classifyPosition(int index, Task task) {
+    if (strategy.hasSlotPerWorker()) {
+      return ON_OTHER_WORKER.maskIf(task.getWorkerId() != index);
+    }
+    return Slots.isStopping(task)
+        ? 0
+        : EXTRA_UNMARKED.maskIf(task.getExtra() != goal.isExtra(index))
+            | UPDATE_BEGUN.maskIf(
+                inputs.limitedToCanaries() && task.getRevision() == inputs.targetRevision());
+  }
+
+  private long classifyExtraSlot(int index, @Nullable Slot slot) {
+    long desired = classifyDesiredSlot(index, slot, false);
+    if (slot != null && goal.isHeld()) {
+      // An unavailable task of a third revision gives way to one of the stable version.
+      boolean isStable = slot.getTask().getRevision() == inputs.stableRevision();
+      desired |= SURPLUS.maskIf(OUTDATED_UNAVAILABLE.isIn(desired) && !isStable);
+      desired &= ~(OUTDATED.mask | OUTDATED_UNAVAILABLE.mask);
+    }
+    // A rebalance may have stopped the task to free its worker.
+    desired &= ~REPLACEABLE.maskIf(inputs.rebalanceSequence() != 0);
+    return (desired & ~REGULAR_ONLY_FLAGS)
+        | EXTRA_AVAILABLE.maskIf(!UNAVAILABLE.isIn(desired))
+        | EXTRA_UPDATED.maskIf(UPDATED.isIn(desired))
+        | EXTRA_OUTDATED.maskIf(OUTDATED.isIn(desired))
+        | EXTRA_SILENT.maskIf(SILENT.isIn(desired));
+  }
+
+  /** Classifies a system job's slot that the target version does not ask for. */
+  private long classifyIneligibleSlot(int index, @Nullable Slot slot) {
+    long surplus = slot == null ? 0 : classifySurplusSlot(slot);
+    if (!inputs.retainsSlots()) {
+      return surplus;
+    }
+    work += workPerSlot + Work.estimateMatch(goal.stable().getSpec().getPlacement());
+    boolean matchesStable = goal.mayStartStableVersion(state, index, slot);
+    WorkerState worker = state.findWorker(index);
+    boolean matchesTarget =
+        worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
+    if (slot != null && slot.hasTask()) {
+      return UNPLACEABLE.maskIf(matchesTarget)
+          | (mayRetainTask(index, slot.getTask())
+              ? RETAINED.mask
+              : surplus | RETAINED.maskIf(matchesStable));
+    } else if (matchesStable) {
+      return RETAINED.mask | (classifyRestart(index, slot, goal.stable()) & ~REGULAR_ONLY_FLAGS);
+    } else if (!matchesTarget) {
+      return surplus;
+    }
+    // A canary that was healthy keeps its record until its worker returns, so that no further
+    // slot is updated.
+    boolean isCanary =
+        inputs.awaitsManualPromotion()
+            && slot != null
+            && CanaryHealth.wasHealthy(slot)
+            && goal.isUpdating(slot);
+    return UNPLACEABLE.mask | (isCanary ? UPDATE_BEGUN.mask : surplus);
+  }
+
+  private boolean mayRetainTask(int index, Task task) {
+    WorkerState worker = state.findWorker(task.getWorkerId());
+    JobVersion version = job.findRevision(task.getRevision());
+    return !Slots.isStopping(task)
+        && worker != null
+        && version != null
+        && !EVICTED.isIn(classifyActiveTask(index, task, worker, isReachable(worker, task)))
+        && mayStayOnWorker(worker, version);
+  }
+
+  private boolean mayStayOnWorker(WorkerState worker, JobVersion version) {
+    Placement placement = JobSpecs.getEffectivePlacement(version.getSpec());
+    return version.getRevision() == inputs.targetRevision()
+        ? Fit.matchesPlacement(worker, placement)
+        : Work.mayMatchPlacement(charge -> work += charge, worker, placement);
+  }
+
+  private long classifyShutdown(Slot slot) {
+    long flags = SIGNAL_DUE.maskIf(inputs.stopForced() && LongStops.hasLongStop(job, slot));
+    for (int index = 0; index <= slot.getPredecessorsCount(); index++) {
+      Task task = index == 0 ? slot.getTask() : slot.getPredecessors(index - 1);
+      if (task.getShutdownDelayMs() > 0) {
+        flags |= SIGNAL_DUE.maskIf(isOver(TaskEnds.getRemainingDelayMillis(task, wallMillis)));
+        flags |= SlotFlag.STOP_DELAYED.mask;
+        flags |= SlotFlag.UPDATE_DELAYED.maskIf(task.getStopReason() == StopReason.UPDATED);
+      }
+    }
+    return flags;
+  }
+
+  private static boolean isRemovable(Slot slot, boolean deletesRecord) {
+    return slot.hasTask()
+        ? !Slots.isStopping(slot.getTask())
+        : deletesRecord && !Volumes.hasOnlyVolume(slot);
+  }
+
+  private long classifySurplusSlot(Slot slot) {
+    Task task = slot.getTask();
+    long flags = EXTRA_SILENT.maskIf(slot.hasTask() && isSilent(task));
+    if (!isRemovable(slot, !isCompleted(slot))) {
+      return flags;
+    }
+    WorkerState worker = slot.hasTask() ? state.findWorker(task.getWorkerId()) : null;
+    boolean mayStay =
+        strategy.movesTasks()
+            && task.getHealthy()
+            && worker != null
+            && isReachable(worker, task)
+            && !isPastDrainDeadline(worker)
+            && job.findRevision(task.getRevision()) != null;
+    SlotFlag keptFlag = task.getExtra() ? SURPLUS_EXTRA : SURPLUS_AVAILABLE;
+    return flags | (mayStay ? keptFlag : SURPLUS).mask;
+  }
+
+  private long classifyDesiredSlot(int index, @Nullable Slot slot, boolean selected) {
+    long flags;
+    if (slot == null || !slot.hasTask()) {
+      flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot, selected);
+      boolean isVacant = TARGET_VACANCY.isIn(flags) || SlotFlag.VOLUME_MISSING.isIn(flags);
+      flags |= PRIOR_VACANCY.maskIf(isVacant && wasEmptyBeforeRollout(index, slot));
+    } else {
+      Task task = slot.getTask();
+      WorkerState worker = state.findWorker(task.getWorkerId());
+      boolean reachable = worker != null && isReachable(worker, task);
+      flags =
+          Slots.isStopping(task)
+              ? classifyStoppingTask(slot, task) | STARTING.maskIf(reachable)
+              : classifyActiveTask(index, task, worker, reachable);
+      flags |= reachable ? 0 : UNREACHABLE.mask | SILENT.maskIf(isSilent(task));
+    }
+    if (slot != null && goal.isRestored(slot)) {
+      flags |= RESTORED.mask | UPDATE_DEFERRED.mask;
+      flags &= ~(OUTDATED.maskIf(goal.isHeld()) | OUTDATED_UNAVAILABLE.maskIf(goal.isHeld()));
+    }
+    boolean pending = UNAVAILABLE.isIn(flags) || OUTDATED.isIn(flags);
+    if (slot != null && (flags & UPDATE_FLAGS) != 0 && isUpdateBlocked(slot)) {
+      // A system job's rollout passes the slot, like one whose worker is away.
+      flags = (flags & ~(UPDATE_FLAGS | UPDATE_DEFERRED.mask)) | UPDATE_BLOCKED.mask;
+      pending = !strategy.hasSlotPerWorker();
+    }
+    return flags | AWAITED.maskIf(pending && !SILENT.isIn(flags));
+  }
+
+  /** Returns whether a new task of {@code slot} would need a worker that has disk pressure. */
+  private boolean isUpdateBlocked(Slot slot) {
+    boolean isSystemJob = strategy.hasSlotPerWorker();
+    WorkerState worker =
+        state.findWorker(isSystemJob ? slot.getIndex() : slot.getTask().getWorkerId());
+    return worker != null
+        && worker.hasDiskPressure()
+        && (isSystemJob || (goal.isPinned(slot, spec) && Volumes.isOnWorker(slot, worker.info())));
+  }
+
+  private boolean wasEmptyBeforeRollout(int index, @Nullable Slot slot) {
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
+    JobVersion first = job.findVersion(inputs.rolloutVersion());
+    return stable != null
+        && first != null
+        && strategy.movesTasks()
+        && job.record().getRollout().getStableBlocked()
+        && index < stable.getSpec().getCount()
+        && (slot == null
+            || (slot.getLastEnd().getEndedAtMs() < first.getCreatedAtMs()
+                && slot.getLastEnd().getReason() != StopReason.UPDATED));
+  }
+
+  /** An exempt slot holds up the rollout only until its first new task is healthy or has failed. */
+  private long applyExemption(int index, @Nullable Slot slot, long flags) {
+    if (!UNAVAILABLE.isIn(flags) || !isExempt(slot)) {
+      return flags;
+    }
+    boolean failed = slot != null && slot.getFailureCount() > 0 && isInRollout(slot.getLastEnd());
+    boolean failing =
+        FAILING.isIn(flags)
+            || (slot != null && failed && slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT);
+    // A failing slot is no canary, so that another worker is tried.
+    return (flags
+            & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | UPDATE_BEGUN.maskIf(failing)))
+        | AWAITED.maskIf(STARTING.isIn(flags) && !failed)
+        | FAILING_EXEMPT.maskIf(failing)
+        | FAILED_ON_NEW_WORKER.maskIf(failed && isNewWorker(index));
+  }
+
+  private boolean isNewWorker(int workerId) {
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
+    WorkerState worker = state.findWorker(workerId);
+    if (!inputs.retainsSlots() || worker == null) {
+      return false;
+    } else if (stable == null || stable.getSpec().getType() != spec.getType()) {
+      return true;
+    }
+    work += Work.estimateMatch(stable.getSpec().getPlacement());
+    return !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(stable.getSpec()));
+  }
+
+  private boolean isExempt(@Nullable Slot slot) {
+    if (slot != null && goal.isRestored(slot) && slot.getFailureCount() > 0) {
+      // The stable version fails on its worker too.
+      return true;
+    }
+    return strategy.isExempt(job, slot)
+        && (slot == null || !hasDisconnectedInRollout(slot.getTask()));
+  }
+
+  private boolean hasDisconnectedInRollout(Task task) {
+    WorkerState worker = task.getHealthy() ? state.findWorker(task.getWorkerId()) : null;
+    long startSequence = job.record().getRollout().getStartSequence();
+    return worker != null
+        && worker.status() == Worker.Status.DISCONNECTED
+        && startSequence != 0
+        && worker.worker().getStatusSequence() > startSequence;
+  }
+
+  private long classifyStoppingTask(Slot slot, Task task) {
+    StopReason reason = task.getStopReason();
+    // A batch task that is told to stop may still complete, and must not run again then.
+    boolean replaceable =
+        (reason == StopReason.SCALED_DOWN || reason == StopReason.JOB_STOPPED)
+            && !goal.isHeld()
+            && !(strategy.runsToCompletion()
+                && EquivalentRevisions.isEquivalent(job, task.getRevision()))
+            && !isCompleted(slot);
+    return UNAVAILABLE.mask
+        | UPDATE_BEGUN.maskIf(
+            reason == StopReason.UPDATED || task.getRevision() == inputs.targetRevision())
+        | MOVING.maskIf(reason == StopReason.REBALANCED)
+        | REPLACEABLE.maskIf(replaceable);
+  }
+
+  private long classifyActiveTask(
+      int index, Task task, @Nullable WorkerState worker, boolean reachable) {
+    // While the job was a service, a system revision may have started on another slot's worker.
+    boolean isTarget =
+        task.getRevision() == inputs.targetRevision()
+            && !(strategy.hasSlotPerWorker() && task.getWorkerId() != index);
+    boolean available = reachable && task.getHealthy();
+    long flags =
+        UNAVAILABLE.maskIf(!available)
+            | STARTING.maskIf(reachable && !available)
+            | UPDATE_BEGUN.maskIf(isTarget)
+            | UPDATED.maskIf(isTarget && available);
+    // A task of a purged job with the same name is no part of this job's rollout.
+    JobVersion version = isTarget ? goal.target() : job.findRevision(task.getRevision());
+    if (version == null || (!isTarget && !job.record().hasRollout())) {
+      return flags | OBSOLETE.mask;
+    }
+    if (worker != null && isPastDrainDeadline(worker)) {
+      return flags | EVICTED.mask;
+    }
+    if (worker == null || !reachable) {
+      boolean isUnbalanced = moves.contains(task.getId());
+      boolean isLeaving = !isTarget || isUnbalanced || (worker != null && worker.isDraining());
+      return flags
+          | UNBALANCED_UNREACHABLE.maskIf(isUnbalanced)
+          | SlotFlag.REPLACEMENT_SUSPENDED.maskIf(isLeaving && !isSilent(task));
+    }
+    if (!isTarget) {
+      work += Work.estimateMatch(version.getSpec().getPlacement());
+    }
+    Departure departure = worker.isDraining() ? strategy.getDrainDeparture(state, worker) : null;
+    if (departure == Departure.WITHIN_BUDGET && Volumes.hasSlotVolume(version.getSpec())) {
+      departure = Departure.AT_DEADLINE;
+    }
+    long move = 0;
+    if (departure == Departure.NOW || departure == Departure.WITHIN_BUDGET) {
+      move = DRAINING.mask;
+    } else if (!strategy.hasSlotPerWorker() && !mayStayOnWorker(worker, version)) {
+      move = MISPLACED.mask;
+    } else if (moves.contains(task.getId())) {
+      move = UNBALANCED.mask;
+    }
+    if (move != 0 && !(available && strategy.movesTasks())) {
+      return flags | EVICTED.mask;
+    }
+    if (isTarget) {
+      return flags | move;
+    }
+    // A system task that fails on a draining worker cannot start there again.
+    return flags
+        | move
+        | (available ? OUTDATED.mask : OUTDATED_UNAVAILABLE.mask)
+        | UPDATE_DEFERRED.maskIf(departure == Departure.AT_DEADLINE);
+  }
+
+  private long classifyEmptySlot(int index, @Nullable Slot slot, boolean selected) {
+    if (slot != null && isCompleted(slot)) {
+      return COMPLETED.mask;
+    } else if (slot != null && goal.isRestored(slot)) {
+      return classifyStableRestart(index, slot);
+    }
+    StopReason reason = slot == null ? StopReason.NONE : slot.getLastEnd().getReason();
+    long flags = MOVING.maskIf(reason == StopReason.REBALANCED);
+    if (slot != null && goal.isUpdating(slot)) {
+      return flags | UPDATE_BEGUN.mask | classifyRestart(index, slot, goal.target());
+    } else if (!goal.isHeld()) {
+      return flags | classifyRestart(index, slot, goal.target());
+    } else if (inputs.limitedToCanaries()
+        && (slot == null || !goal.isVolumeMissing(state, slot, spec))) {
+      if (selected) {
+        return flags
+            | SELECTED_CANARY.mask
+            | UPDATE_BEGUN.mask
+            | classifyRestart(index, slot, goal.target());
+      }
+      flags |= (reason == StopReason.UPDATED ? VACATED_CANDIDATE : CANARY_CANDIDATE).mask;
+    }
+    return flags | classifyStableRestart(index, slot);
+  }
+
+  /** A system job's slot stays empty if the stable version excludes its worker. */
+  private long classifyStableRestart(int index, @Nullable Slot slot) {
+    return goal.mayStartStableVersion(state, index, slot)
+        ? classifyRestart(index, slot, goal.stable())
+        : 0;
+  }
+
+  /** Returns whether and when an empty slot gets a task of {@code version}. */
+  private long classifyRestart(int index, @Nullable Slot slot, JobVersion version) {
+    long flags = 0;
+    if (slot != null
+        && slot.getFailureCount() > 0
+        && slot.getLastEnd().getRevision() == version.getRevision()) {
+      TaskEnd end = slot.getLastEnd();
+      // A rollout gives each slot of its revision another attempt.
+      boolean abandoned =
+          (isInRollout(end) || end.getRevision() != inputs.targetRevision())
+              && TaskEnds.hasExhaustedAttempts(job, slot);
+      flags |=
+          FAILING.maskIf(
+              isInRollout(end) && (abandoned || slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT));
+      if (abandoned) {
+        return flags | ABANDONED.mask;
+      }
+      if (!isOver(getRemainingBackoffMillis(slot, inputs.restart()))) {
+        return flags | BACKING_OFF.mask;
+      }
+    }
+    return flags | classifyVacancy(index, slot, version);
+  }
+
+  private long classifyVacancy(int index, @Nullable Slot slot, JobVersion version) {
+    work += slot != null && slot.hasVolume() ? Work.WORKER_LOOKUP_BY_NAME : 0;
+    if (slot != null && goal.isVolumeMissing(state, slot, version.getSpec())) {
+      return SlotFlag.VOLUME_MISSING.mask;
+    }
+    return (version.getRevision() == inputs.targetRevision() ? TARGET_VACANCY : STABLE_VACANCY).mask
+        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot, version) >= 0);
+  }
+
+  private boolean isInRollout(TaskEnd end) {
+    return end.getRevision() == inputs.targetRevision()
+        && end.getJobVersion() >= inputs.rolloutVersion();
+  }
+
+  private boolean isCompleted(Slot slot) {
+    return strategy.runsToCompletion() && EquivalentRevisions.isCompletion(job, slot.getLastEnd());
+  }
+
+  private static boolean isReachable(WorkerState worker, Task task) {
+    return worker.status() == Worker.Status.READY && worker.incarnation() == task.getIncarnation();
+  }
+
+  private boolean isSilent(Task task) {
+    return inputs.surgesAfterSilence()
+        && task.getSilentRenewalSequence() != 0
+        && task.getSilentRenewalSequence() == state.getRenewalSequence(task);
+  }
+
+  private boolean isPastDrainDeadline(WorkerState worker) {
+    return worker.isDraining() && isOver(worker.worker().getDrainDeadlineAtMs() - wallMillis);
+  }
+
+  /** Returns whether a wait is over. If it is not, the slot is classified again at its end. */
+  private boolean isOver(long remainingMillis) {
+    if (remainingMillis > 0) {
+      delayMillis = Math.min(delayMillis, remainingMillis);
+    }
+    return remainingMillis <= 0;
+  }
+
+  private long getRemainingBackoffMillis(Slot slot, RestartPolicy restart) {
+    long elapsedMillis = wallMillis - slot.getLastEnd().getEndedAtMs();
+    if (elapsedMillis < 0 || !TaskEnds.isFailure(slot.getLastEnd().getReason(), spec.getType())) {
+      return 0;
+    }
+    int doublings = Math.min(slot.getFailureCount() - 1, 20);
+    return Math.min(restart.getDelayMs() << doublings, restart.getMaxDelayMs()) - elapsedMillis;
+  }
+}

@@ -1,0 +1,371 @@
+package dev.tiller.core.placement;
+
+import dev.tiller.core.controller.queue.WorkQueue;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.placement.reservation.Claims;
+import dev.tiller.core.placement.reservation.Holds;
+import dev.tiller.core.placement.reservation.PendingOffers;
+import dev.tiller.core.placement.reservation.VacatedWorkers;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
+import dev.tiller.core.state.collections.IntTrie;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers freed capacity to the blocked jobs in the order of their ranks. It compares states instead
+ * of listening for events, so no wake-up can be lost, whatever caused the change.
+ */
+final class CapacityOfferDispatcher {
+  private static final int MAX_MISSED_WORKER_COUNT = 1024;
+  private static final int MAX_TASKS_PER_OFFER = 64;
+  private static final int ASSIGNMENT_WORK = 8;
+  private static final int MAX_WORK_PER_UNIT = Work.MILLISECOND / 10;
+
+  /** The leader matches workers itself up to this much work, and the classifier does the rest. */
+  private static final int MAX_MATCH_WORK_PER_UNIT = Work.MILLISECOND / 3;
+
+  record Offer(WaitingJob job, WorkerState worker, int taskCount) {}
+
+  /**
+   * How many of a job's tasks fit on the workers that its plan has missed.
+   *
+   * @param undecidedCount further tasks that may fit, depending on a worker's match or on what
+   *     earlier jobs take of it
+   * @param isComplete false if too many workers have changed to be listed
+   */
+  record MissedFits(int fitCount, int undecidedCount, boolean isComplete) {}
+
+  private final ProposedState proposed;
+  private final WorkQueue work;
+  private final PendingOffers offers;
+  private final WaitingJobs waitingJobs;
+  private final BlockedJobs blockedJobs;
+  private final WorkerClassifier classifier;
+  private final Holds holds;
+  private final Claims claims;
+  private final FaultyWorkers faultyWorkers;
+  private final VacatedWorkers vacatedWorkers;
+  private final long firstSequence;
+
+  // The last entry in which each worker gained capacity, and attributes; the oldest first.
+  private final Int2LongLinkedOpenHashMap improvementSequences = new Int2LongLinkedOpenHashMap();
+  private final Int2LongLinkedOpenHashMap infoSequences = new Int2LongLinkedOpenHashMap();
+
+  private IntTrie<WorkerState> seenWorkers;
+
+  CapacityOfferDispatcher(
+      ProposedState proposed,
+      WorkQueue work,
+      PendingOffers offers,
+      WaitingJobs waitingJobs,
+      BlockedJobs blockedJobs,
+      WorkerClassifier classifier,
+      Holds holds,
+      Claims claims,
+      FaultyWorkers faultyWorkers,
+      VacatedWorkers vacatedWorkers) {
+    this.proposed = proposed;
+    this.work = work;
+    this.offers = offers;
+    this.waitingJobs = waitingJobs;
+    this.blockedJobs = blockedJobs;
+    this.classifier = classifier;
+    this.holds = holds;
+    this.claims = claims;
+    this.faultyWorkers = faultyWorkers;
+    this.vacatedWorkers = vacatedWorkers;
+    this.firstSequence = proposed.getState().getSequence();
+    this.seenWorkers = proposed.getState().getWorkers();
+    seenWorkers.forEach(worker -> {
+      holds.recordChange(worker.id(), null, worker, false);
+      claims.recordChange(worker.id(), null, worker, true);
+      faultyWorkers.recordChange(worker.id(), worker);
+    });
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void pollChanges() {
+    IntTrie<WorkerState> workers = proposed.getState().getWorkers();
+    IntTrie<WorkerState> oldWorkers = seenWorkers;
+    if (workers != oldWorkers) {
+      seenWorkers = workers;
+      long workLimit = proposed.getWork() + MAX_MATCH_WORK_PER_UNIT;
+      workers.forEachChangedKey(
+          oldWorkers, id -> recordChange(id, oldWorkers.get(id), workers.get(id), workLimit));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void recordChange(
+      int workerId, @Nullable WorkerState old, @Nullable WorkerState worker, long workLimit) {
+    proposed.addWork(2);
+    boolean hasFreed = old != null && worker != null && hasFreedCapacity(old, worker);
+    holds.recordChange(workerId, old, worker, hasFreed);
+    boolean hasNewRecord = old == null || worker == null || old.worker() != worker.worker();
+    if (hasNewRecord) {
+      faultyWorkers.recordChange(workerId, worker);
+    }
+    boolean hasNewInfo =
+        old == null
+            || worker == null
+            || (old.info() != worker.info() && !old.info().equals(worker.info()));
+    claims.recordChange(workerId, old, worker, hasNewInfo);
+    if (worker == null && offers.containsWorker(workerId)) {
+      offers.removeWorker(workerId);
+    }
+    if (old != null && (worker == null || hasFreed) && waitingJobs.hasSystemJobs()) {
+      recordVacatedSystemSlots(old, worker);
+    }
+    if (worker == null || !(hasNewRecord || hasFreed)) {
+      return;
+    }
+    improvementSequences.putAndMoveToLast(workerId, proposed.getSequence());
+    if (hasNewInfo) {
+      infoSequences.putAndMoveToLast(workerId, proposed.getSequence());
+    }
+    if (blockedJobs.isEmpty()) {
+      return;
+    }
+    if (old != null && hasFreed) {
+      vacatedWorkers.recordChange(old, worker);
+    }
+    if (hasNewInfo && !blockedJobs.matchWorker(worker, workLimit)) {
+      classifier.requestMatch(workerId);
+    }
+    offers.addWorker(workerId);
+  }
+
+  /**
+   * A system job's slot index is a worker's id. After a change of the job's type, the slot may have
+   * a task on another worker, whose end makes the unchanged worker of that id usable for the job.
+   */
+  private void recordVacatedSystemSlots(WorkerState old, @Nullable WorkerState worker) {
+    WorkerState current = worker == null ? WorkerState.createIdle(old.worker(), 0) : worker;
+    current.forEachChangedTask(
+        old,
+        (_, jobName, oldSlot, newSlot) -> {
+          if (oldSlot != null
+              && newSlot == null
+              && oldSlot.getIndex() != old.id()
+              && waitingJobs.isSystemJob(jobName)) {
+            proposed.addWork(2);
+            improvementSequences.putAndMoveToLast(oldSlot.getIndex(), proposed.getSequence());
+            offers.addWorker(oldSlot.getIndex());
+          }
+        });
+  }
+
+  private static boolean hasFreedCapacity(WorkerState old, WorkerState worker) {
+    WorkerUsage freed = old.usage().minus(worker.usage());
+    return freed.cpuMillis() > 0
+        || freed.memoryMib() > 0
+        || freed.portCount() > 0
+        || worker.hasFreedPort(old)
+        || old.getSlotCount() > worker.getSlotCount();
+  }
+
+  void enqueueWorkers(BitSet workerIds) {
+    if (!blockedJobs.isEmpty()) {
+      proposed.addWork(workerIds.cardinality() / 2);
+      workerIds.stream().forEach(offers::addWorker);
+    }
+  }
+
+  /** Returns whether the worker has yet to be offered to a blocked job before {@code rank}. */
+  boolean hasPendingOffer(WorkerState worker, long rank) {
+    if (!blockedJobs.hasJobBefore(rank)) {
+      return false;
+    }
+    pollChanges();
+    if (classifier.isAwaitingMatch(worker.id())) {
+      return true;
+    }
+    return offers.containsWorker(worker.id()) && findFirstFit(worker, rank) != null;
+  }
+
+  /** The worker must be pending. */
+  private @Nullable WaitingJob findFirstFit(WorkerState worker, long beforeRank) {
+    long afterRank = offers.getDeclinedRank(worker.id());
+    var tenants = new WorkerTenants(proposed, worker);
+    return blockedJobs.findFirstFit(
+        worker,
+        beforeRank,
+        job ->
+            job.rank > afterRank
+                && job.acceptsWorker(proposed.getState(), tenants)
+                && !holds.hasOwnVictims(job, worker));
+  }
+
+  /**
+   * Queues the workers that a planner has missed because they improved after its snapshot {@code
+   * sequence} or were refused.
+   */
+  MissedFits enqueueMissedWorkers(WaitingJob job, WorkerClass workerClass, long sequence) {
+    pollChanges();
+    IntList improvedIds = listChangedWorkers(improvementSequences, sequence);
+    IntList unclassifiedIds = listChangedWorkers(infoSequences, sequence);
+    if (improvedIds == null || unclassifiedIds == null) {
+      boolean mayFit =
+          offers.size() > 0
+              || classifier.hasUnmatchedWorkers()
+              || !job.conflictingWorkerIds.isEmpty();
+      return new MissedFits(0, mayFit ? job.getTaskCount() : 0, /* isComplete= */ false);
+    }
+    long undecidedCount = matchWorkers(job, workerClass, unclassifiedIds);
+    job.conflictingWorkerIds.forEach(workerId -> {
+      if (improvementSequences.get(workerId) <= sequence) {
+        improvedIds.add(workerId);
+      }
+    });
+    proposed.addWork(improvedIds.size());
+    long workLimit = proposed.getWork() + 5 * MAX_WORK_PER_UNIT;
+    long fitCount = 0;
+    for (int index = 0; index < improvedIds.size(); index++) {
+      int workerId = improvedIds.getInt(index);
+      WorkerState worker =
+          workerClass.containsWorker(workerId) ? proposed.getState().findWorker(workerId) : null;
+      if (worker == null || job.countFits(worker) == 0) {
+        continue;
+      }
+      // The offer decides. Only the count, which spares victims, needs the other tests.
+      offers.addWorker(workerId);
+      if (proposed.getWork() >= workLimit) {
+        fitCount += job.countFits(worker);
+      } else if (job.acceptsWorker(proposed, worker)) {
+        if (hasPendingOffer(worker, job.rank)) {
+          undecidedCount += job.countFits(worker);
+        } else {
+          fitCount += job.countFits(worker);
+        }
+      }
+    }
+    return new MissedFits(
+        Math.clamp(fitCount, 0, job.getTaskCount()),
+        Math.clamp(undecidedCount, 0, job.getTaskCount()),
+        /* isComplete= */ true);
+  }
+
+  /** Returns how many of the job's tasks fit on the workers that are left to the classifier. */
+  private long matchWorkers(WaitingJob job, WorkerClass workerClass, IntList workerIds) {
+    long workLimit = proposed.getWork() + MAX_MATCH_WORK_PER_UNIT;
+    long unmatchedFitCount = 0;
+    for (int index = 0; index < workerIds.size(); index++) {
+      int workerId = workerIds.getInt(index);
+      WorkerState worker =
+          workerClass.containsWorker(workerId) ? null : proposed.getState().findWorker(workerId);
+      if (worker != null && !blockedJobs.matchWorker(worker, workerClass, workLimit)) {
+        classifier.requestMatch(workerId);
+        unmatchedFitCount += job.countFits(worker);
+      }
+    }
+    return unmatchedFitCount;
+  }
+
+  private @Nullable IntList listChangedWorkers(Int2LongLinkedOpenHashMap sequences, long sequence) {
+    if (sequence < firstSequence) {
+      return null;
+    }
+    IntList workerIds = new IntArrayList();
+    if (sequences.isEmpty()) {
+      return workerIds;
+    }
+    IntBidirectionalIterator iterator = sequences.keySet().iterator(sequences.lastIntKey());
+    while (iterator.hasPrevious()) {
+      int workerId = iterator.previousInt();
+      if (sequences.get(workerId) <= sequence) {
+        break;
+      }
+      if (workerIds.size() == MAX_MISSED_WORKER_COUNT) {
+        proposed.addWork(MAX_MISSED_WORKER_COUNT / 4);
+        return null;
+      }
+      workerIds.add(workerId);
+    }
+    return workerIds;
+  }
+
+  /** Records the classes of one worker. Returns false if none has been found. */
+  boolean applyNextMatch() {
+    WorkerClassifier.Match match = classifier.pollMatch();
+    if (match != null) {
+      match.classIds().forEach(classId -> blockedJobs.addWorker(classId, match.workerId()));
+      offers.addWorker(match.workerId());
+    }
+    return match != null;
+  }
+
+  /**
+   * Queues a few unassigned workers for the flows of their jobs. Returns false if there is none.
+   */
+  boolean assignWorkers() {
+    boolean hasWorkers = offers.hasUnassignedWorker();
+    long workLimit = proposed.getWork() + MAX_WORK_PER_UNIT;
+    while (offers.hasUnassignedWorker() && proposed.getWork() < workLimit) {
+      long startWork = proposed.getWork();
+      int workerId = offers.pollUnassignedWorker();
+      WaitingJob job = findNextJob(workerId);
+      if (job != null) {
+        proposed.addWork(ASSIGNMENT_WORK);
+        offers.assignWorker(workerId, job);
+        work.chargeJob(job.name, proposed.getWork() - startWork);
+      }
+    }
+    return hasWorkers;
+  }
+
+  /** Returns the job that gets the pending worker next. If none fits, it is pending no more. */
+  private @Nullable WaitingJob findNextJob(int workerId) {
+    proposed.addWork(2);
+    WorkerState worker = proposed.getState().findWorker(workerId);
+    boolean isPlaceable = worker != null && Fit.isPlaceable(worker);
+    if (isPlaceable && classifier.isAwaitingMatch(workerId)) {
+      // Its match, or the timeout of that, makes the worker unassigned again.
+      return null;
+    }
+    WaitingJob job = worker != null && isPlaceable ? findFirstFit(worker, Long.MAX_VALUE) : null;
+    if (job == null) {
+      offers.removeWorker(workerId);
+      holds.requestCheck(worker);
+    }
+    return job;
+  }
+
+  /**
+   * Returns null if no job of the flow and kind of {@code queued} is first any more. In any case
+   * the worker goes to the end of a queue, so that a job's tasks are shared among the workers that
+   * became free together.
+   */
+  @Nullable Offer findOffer(PendingOffers.QueuedOffer queued) {
+    int workerId = queued.workerId();
+    offers.recordDequeued(queued);
+    pollChanges();
+    WaitingJob job = offers.containsWorker(workerId) ? findNextJob(workerId) : null;
+    WorkerState worker = proposed.getState().findWorker(workerId);
+    if (worker == null || job == null || !offers.wasAssignedFor(workerId, job)) {
+      return null;
+    }
+    if (job.remainingOfferCount-- <= 0) {
+      job.offerShare = Math.clamp(job.getTaskCount() / offers.size(), 1, MAX_TASKS_PER_OFFER);
+      job.remainingOfferCount = Math.min(offers.size(), job.getTaskCount()) - 1;
+    }
+    return new Offer(job, worker, Math.min(job.offerShare, job.countFits(worker)));
+  }
+
+  /** Lets the worker go to the jobs that rank after the offer's. */
+  void declineOffer(Offer offer) {
+    int workerId = offer.worker().id();
+    offers.setDeclinedRank(workerId, offer.job().rank);
+    BlockedJobs.Position position = offer.job().position;
+    if (position != null
+        && !Work.mayMatchPlacement(proposed, offer.worker(), position.workerClass().placement)) {
+      blockedJobs.removeWorker(position.workerClass(), workerId);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tiller.core.placement.reservation;
+
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.placement.WaitingJob;
+
+/** A plan that awaits its check. Its first {@code appliedCount} placements have had theirs. */
+public final class QueuedPlan implements PlacementStep {
+  /** The most placements that one step checks. */
+  public static final int PLACEMENTS_PER_UNIT = 64;
+
+  private enum Kind {
+    SMALL,
+    LARGE,
+    HUGE,
+    BACKGROUND
+  }
+
+  public final WaitingJob job;
+  public final Plan plan;
+  public int appliedCount;
+
+  private final Kind kind;
+
+  public QueuedPlan(WaitingJob job, Plan plan, boolean background) {
+    this.job = job;
+    this.plan = plan;
+    if (job.isBulk() && plan.getWorkerIdsCount() > PLACEMENTS_PER_UNIT) {
+      kind = job.isHuge() ? Kind.HUGE : Kind.LARGE;
+    } else {
+      kind = background && plan.getWorkerIdsCount() == 0 ? Kind.BACKGROUND : Kind.SMALL;
+    }
+  }
+
+  @Override
+  public Enum<?> getKind() {
+    return kind;
+  }
+
+  @Override
+  public boolean isBulk() {
+    return kind != Kind.SMALL;
+  }
+}

@@ -1,5 +1,0 @@
-/** Moves each job's slots towards its spec. */
-@NullMarked
-package dev.tiller.core.reconcile;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,109 @@
+package dev.tiller.core.state.apply;
+
+import com.google.protobuf.MessageLite;
+import dev.tiller.core.state.Digests;
+import dev.tiller.core.state.JobChecksum;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replacements of records that a state's digest does not include yet. The digest is a sum, so they
+ * can be hashed later, and on another thread.
+ */
+public final class PendingHashes {
+  /** Marks a record that was only read. */
+  private static final long READ_SEED = 0;
+
+  private final LongList seeds = new LongArrayList();
+  // The old and the new record of each seed.
+  private final List<@Nullable MessageLite> records = new ArrayList<>();
+
+  private final List<ChecksumUpdate> checksumUpdates = new ArrayList<>();
+
+  private record ChecksumUpdate(
+      JobChecksum base,
+      JobChecksum result,
+      long versionOffset,
+      int definitionIndex,
+      int slotIndex,
+      int endIndex) {}
+
+  /**
+   * Returns the checksum of a job after a write, which is valid after {@link #computeSum}.
+   *
+   * @param versionOffset the change of the versions' digest offsets
+   * @param definitionIndex the {@link #size} before the write replaced the record and versions
+   * @param slotIndex the {@link #size} before it replaced slots, which it did last
+   */
+  JobChecksum addChecksumUpdate(
+      JobChecksum base, long versionOffset, int definitionIndex, int slotIndex) {
+    if (definitionIndex == size()) {
+      return base;
+    }
+    var result = new JobChecksum(0, 0);
+    checksumUpdates.add(
+        new ChecksumUpdate(base, result, versionOffset, definitionIndex, slotIndex, size()));
+    return result;
+  }
+
+  void addReplacement(long seed, @Nullable MessageLite oldRecord, @Nullable MessageLite newRecord) {
+    seeds.add(seed);
+    records.add(oldRecord);
+    records.add(newRecord);
+  }
+
+  /** Adds a record that a write relies on, and does not replace. */
+  void addRead(@Nullable MessageLite record) {
+    addReplacement(READ_SEED, null, record);
+  }
+
+  public int size() {
+    return seeds.size();
+  }
+
+  /** Keeps the first {@code size} replacements. */
+  public void truncate(int size) {
+    seeds.size(size);
+    while (!checksumUpdates.isEmpty() && checksumUpdates.getLast().endIndex() > size) {
+      checksumUpdates.removeLast();
+    }
+    records.subList(2 * size, records.size()).clear();
+  }
+
+  /** Returns what the replacements add to the digest, and completes the written jobs' checksums. */
+  public long computeSum() {
+    long[] sums = computePrefixSums(/* ofReads= */ false);
+    for (ChecksumUpdate update : checksumUpdates) {
+      update.result().definitionSum =
+          update.base().definitionSum
+              + update.versionOffset()
+              + sums[update.slotIndex()]
+              - sums[update.definitionIndex()];
+      update.result().slotSum =
+          update.base().slotSum + sums[update.endIndex()] - sums[update.slotIndex()];
+    }
+    return sums[size()];
+  }
+
+  /** Returns the value for {@code Entry.read_digest}. */
+  public long computeReadDigest() {
+    return computePrefixSums(/* ofReads= */ true)[size()];
+  }
+
+  private long[] computePrefixSums(boolean ofReads) {
+    long[] sums = new long[size() + 1];
+    for (int index = 0; index < size(); index++) {
+      long seed = seeds.getLong(index);
+      sums[index + 1] = sums[index];
+      if ((seed == READ_SEED) == ofReads) {
+        sums[index + 1] +=
+            Digests.hashRecord(seed, records.get(2 * index + 1))
+                - Digests.hashRecord(seed, records.get(2 * index));
+      }
+    }
+    return sums;
+  }
+}

@@ -1,5 +1,0 @@
-/** Applies the log to this server's state, checks that state and publishes it. */
-@NullMarked
-package dev.tiller.server.apply;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The replicated log: drives the consensus core on this server's transport and storage. */
-@NullMarked
-package dev.tiller.server.consensus;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The files of a Raft data directory. docs/storage.md describes their formats. */
-@NullMarked
-package dev.tiller.server.consensus.storage;
-
-import org.jspecify.annotations.NullMarked;

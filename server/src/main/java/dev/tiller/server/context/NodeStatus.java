@@ -1,0 +1,49 @@
+package dev.tiller.server.context;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.protocol.wire.PeerStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's recent view of the cluster.
+ *
+ * @param leaderId 0 if no leader is known
+ * @param hasCaughtUp false until a quorum has confirmed this server's state once since its start
+ * @param unavailableReason empty if this server serves clients and workers
+ * @param servers every member, this server included
+ */
+public record NodeStatus(
+    int serverId,
+    int leaderId,
+    long term,
+    boolean hasQuorum,
+    boolean hasCaughtUp,
+    String unavailableReason,
+    List<Server> servers) {
+
+  /**
+   * What is known of one member.
+   *
+   * @param status its latest status, or null if it has sent none
+   * @param silentMillis the time since its latest message
+   */
+  public record Server(
+      Member member, @Nullable PeerStatus status, boolean responsive, long silentMillis) {}
+
+  public boolean isServing() {
+    return unavailableReason.isEmpty();
+  }
+
+  public boolean isMember(int memberId) {
+    return servers.stream().anyMatch(server -> server.member().getId() == memberId);
+  }
+
+  /** Returns this status unchanged without a quorum, or if {@code newTerm} is outdated. */
+  public NodeStatus withLeader(int newLeaderId, long newTerm) {
+    return hasQuorum && newTerm >= term
+        ? new NodeStatus(
+            serverId, newLeaderId, newTerm, hasQuorum, hasCaughtUp, unavailableReason, servers)
+        : this;
+  }
+}

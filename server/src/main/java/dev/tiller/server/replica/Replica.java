@@ -1,0 +1,380 @@
+package dev.tiller.server.replica;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.TokenBucket;
+import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.ChainHead;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.RepairJob;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.apply.EntryInputs;
+import dev.tiller.core.state.apply.EntrySummary;
+import dev.tiller.core.state.scrub.RecordHashes;
+import dev.tiller.core.state.scrub.Scrubber;
+import dev.tiller.core.state.snapshot.Snapshot;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.admission.Acceptance;
+import dev.tiller.server.admission.CommandForwarder;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.context.NodeContext;
+import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.context.ServerEnvironment.Stage;
+import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.leader.Leadership;
+import dev.tiller.server.leader.PredictedEntry;
+import dev.tiller.server.log.storage.SnapshotContent;
+import dev.tiller.server.tracing.Hop;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the log to this server's state, and keeps that state sound. */
+public final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  /** The leader needs one follower's acknowledgement at once, and the others' for the lag gate. */
+  private static final long ACKNOWLEDGE_INTERVAL_NANOS = 6_000_000;
+
+  private static final String DIGEST_MISMATCH = "its records in memory do not sum to their digest";
+  private static final String RESTART_ADVICE = "; a restart reloads them from disk";
+
+  private final NodeContext context;
+  private final PeerTable peers;
+  private final CommandForwarder forwarder;
+  private final StatePublisher publisher;
+  private final DivergenceDetector divergence = new DivergenceDetector();
+  private final RecentJobs recentJobs = new RecentJobs();
+  private final EntryDecoder decoder;
+  private final StoredTimeline timeline;
+  private final ScrubSchedule scrubSchedule;
+  private final SnapshotGate snapshotGate;
+  private final StateFetcher fetcher;
+  private final IncidentReporter incidents;
+  private final CoalescedTask acknowledgeTask;
+  private final TokenBucket acknowledgePacer;
+  private ClusterState applied = ClusterState.EMPTY;
+  private long appliedIndex;
+  // Entries of earlier terms were not predicted from the state that this process holds.
+  private long firstLedTerm = Long.MAX_VALUE;
+  private @Nullable Leadership leadership;
+  // Of applied. Only a sole voter has them, from its first predicted entry on.
+  private @Nullable RecordHashes recordHashes;
+  private int leaderId;
+
+  public Replica(
+      NodeContext context, PeerTable peers, CommandForwarder forwarder, StatePublisher publisher) {
+    this.context = context;
+    this.peers = peers;
+    this.forwarder = forwarder;
+    this.publisher = publisher;
+    this.decoder = new EntryDecoder(context.environment().getExecutor(Component.ENCODER));
+    this.timeline = new StoredTimeline(context);
+    this.snapshotGate = new SnapshotGate(context, peers, divergence);
+    this.fetcher = new StateFetcher(context, peers);
+    this.scrubSchedule = new ScrubSchedule(context, this::handleScrubReport);
+    this.incidents = new IncidentReporter(context, this::submitCommand);
+    this.acknowledgePacer = new TokenBucket(ACKNOWLEDGE_INTERVAL_NANOS, 4, context.readNanos());
+    this.acknowledgeTask =
+        new CoalescedTask(
+            context.environment().getExecutor(Component.REPLICA), this::acknowledgeHead);
+  }
+
+  public Snapshot getApplied() {
+    return new Snapshot(applied, appliedIndex);
+  }
+
+  public DivergenceDetector getDivergence() {
+    return divergence;
+  }
+
+  /** Attests the highest sequence that had applied {@code elapsedMillis} ago, if there is one. */
+  public @Nullable Attestation createAttestation(long elapsedMillis) {
+    return timeline
+        .getTimeline()
+        .createAttestation(context.serverId(), elapsedMillis, context.environment().readRawNanos());
+  }
+
+  /** See {@link ApplyTimeline#getAgesBySequence}. Thread-safe. */
+  public NavigableMap<Long, Long> getAgesBySequence() {
+    return timeline.getTimeline().getAgesBySequence(context.environment().readRawNanos());
+  }
+
+  public @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Returns why the state is being reloaded from a peer, or null. */
+  public @Nullable String getReloadReason() {
+    return fetcher.getReloadReason();
+  }
+
+  /**
+   * For a server that applies no requests: returns what the operator must do if a divergence is the
+   * cause, or null.
+   */
+  public @Nullable String findDivergenceAdvice(long nowNanos) {
+    List<Integer> disagreeingIds = divergence.getDisagreeingIds();
+    boolean isConfirmed =
+        peers.isVoterMajority(
+            id -> !disagreeingIds.contains(id) && peers.isResponsive(id, nowNanos));
+    return isConfirmed || disagreeingIds.isEmpty()
+        ? null
+        : "its state differs from that of servers %s, and no majority confirms either%s"
+            .formatted(disagreeingIds, DivergenceDetector.ADVICE);
+  }
+
+  private boolean isReloading() {
+    return getReloadReason() != null;
+  }
+
+  public void captureSnapshot(long logIndex, CompletableFuture<SnapshotContent> future) {
+    if (isReloading()) {
+      future.completeExceptionally(new IOException("the state is being reloaded from a peer"));
+    } else {
+      snapshotGate.holdSnapshot(getApplied(), logIndex, future);
+    }
+  }
+
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  public void setLeaderId(int newLeaderId) {
+    leaderId = newLeaderId;
+  }
+
+  public void startLeadership(long term, long epoch) {
+    firstLedTerm = Math.min(firstLedTerm, term);
+    endLeadership();
+    leadership = new Leadership(context, peers, term, epoch, applied);
+    leadership.getController().queueUnsettledJobs(recentJobs.listJobNames());
+  }
+
+  public void endLeadership() {
+    recordHashes = null;
+    if (leadership != null) {
+      leadership.endTerm();
+      leadership = null;
+    }
+  }
+
+  /** Starts to decode an entry that {@link #applyEntry} gets later. On the consensus thread. */
+  public void decodeEntryAhead(long index, ByteString bytes) {
+    decoder.submitEntry(index, bytes);
+  }
+
+  public void applyEntry(long index, byte[] bytes) {
+    EntryDecoder.DecodedEntry decoded = decoder.takeEntry(index);
+    if (isReloading()) {
+      // The snapshot that ends the reload covers this entry.
+      return;
+    }
+    long startNanos = context.readNanos();
+    PredictedEntry predicted =
+        leadership == null ? null : leadership.takePredictedOutcome(bytes, applied);
+    EntryApplier.Outcome outcome;
+    EntrySummary summary = null;
+    if (predicted != null) {
+      verifyInputsIfAlone(predicted.outcome());
+      outcome = predicted.outcome();
+      summary = predicted.summary();
+    } else if (decoded != null) {
+      outcome = EntryApplier.applyEntry(applied, decoded.entry());
+      summary = decoded.summary();
+    } else {
+      outcome = EntryApplier.applyEntry(applied, bytes);
+    }
+    applied = outcome.state();
+    appliedIndex = index;
+    divergence.recordState(index, applied);
+    if (predicted == null && leadership != null) {
+      recordHashes = null;
+      leadership.handleUnpredictedOutcome(outcome);
+    }
+    Hop.APPLIED.recordNumbers(applied.getSequence(), index);
+    context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
+    switch (outcome) {
+      case EntryApplier.Applied success ->
+          publishEntry(
+              success,
+              summary == null ? EntrySummary.summarizeEntry(success.entry()) : summary,
+              bytes);
+      case EntryApplier.Skipped _ -> context.counters().skippedEntries.increment();
+      case EntryApplier.Rejected rejected -> reportRejection(index, rejected.reason());
+    }
+  }
+
+  /**
+   * No follower rejects what a sole voter has decided on a damaged record, but the replay of its
+   * log would, and would skip all later entries. The exception ends this thread before it publishes
+   * any.
+   */
+  private void verifyInputsIfAlone(EntryApplier.Applied outcome) {
+    if (!peers.isVoterMajority(id -> id == context.serverId())) {
+      recordHashes = null;
+      return;
+    }
+    if (recordHashes == null) {
+      recordHashes = new RecordHashes(applied);
+    }
+    boolean areIntact =
+        recordHashes.verifyEntry(outcome.entry(), outcome.state())
+            && EntryInputs.areIntact(applied, outcome.entry());
+    if (!areIntact
+        // Otherwise only a checksum is damaged.
+        && new Scrubber().scrubState(applied, /* fullPass= */ true).digestMismatch()) {
+      context.environment().failServer(DIGEST_MISMATCH + RESTART_ADVICE);
+      throw new IllegalStateException(DIGEST_MISMATCH);
+    }
+  }
+
+  private void publishEntry(EntryApplier.Applied success, EntrySummary summary, byte[] bytes) {
+    context.counters().appliedEntries.increment();
+    if (!checkFeatureLevel()) {
+      return;
+    }
+    peers.recordLoggedWallMillis(success.entry().getProposedAtMs());
+    recentJobs.recordEntry(summary);
+    publisher.addEntry(success.state(), summary, bytes);
+    if (success.entry().getProposerId() != context.serverId()
+        || success.entry().getTerm() < firstLedTerm
+        || peers.isVoterMajority(id -> id == context.serverId())) {
+      publisher.confirmHead(applied.getHead());
+      if (peers.isFirstServingFollower(leaderId)
+          || acknowledgePacer.tryAcquire(context.readNanos())) {
+        acknowledgeTask.scheduleRun();
+      }
+    } else {
+      peers.getPeers().forEach(peer -> publisher.confirmHead(peer.head));
+    }
+  }
+
+  private boolean checkFeatureLevel() {
+    int featureLevel = applied.getClusterInfo().getFeatureLevel();
+    if (featureLevel > FeatureLevels.SUPPORTED) {
+      context
+          .environment()
+          .failServer(
+              "the cluster uses featureLevel=%d, and this build supports up to %d; upgrade it"
+                  .formatted(featureLevel, FeatureLevels.SUPPORTED));
+    }
+    return featureLevel <= FeatureLevels.SUPPORTED;
+  }
+
+  private void acknowledgeHead() {
+    if (leaderId != 0 && leaderId != context.serverId()) {
+      context.sendMessage(leaderId, PeerMessage.newBuilder().setApplied(applied.getHead()));
+    }
+  }
+
+  public void confirmHead(PeerTable.Peer peer, ChainHead head) {
+    peer.head = head;
+    if (!isReloading()) {
+      publisher.confirmHead(head);
+    }
+  }
+
+  private void reportRejection(long index, String reason) {
+    context.counters().rejectedEntries.increment();
+    LOG.warn("rejected the entry at index={}: {}", index, reason);
+    incidents.addRejection(index, reason, leadership != null);
+  }
+
+  public void installSnapshot(Snapshot snapshot) {
+    String reloadReason = fetcher.endReload();
+    applied = snapshot.state();
+    appliedIndex = snapshot.appliedIndex();
+    snapshotGate.abandonSnapshot("the state was replaced");
+    divergence.clear();
+    divergence.recordState(appliedIndex, applied);
+    scrubSchedule.discardPass();
+    if (checkFeatureLevel()) {
+      publisher.replaceState(applied);
+    }
+    if (reloadReason != null) {
+      context.counters().reloads.increment();
+      incidents.reportIncident(
+          Incident.Kind.REPLICA_RELOADED, "server:" + context.serverId(), reloadReason);
+    }
+  }
+
+  /** Changes every state that this server holds, outside the log. */
+  public void transformStates(UnaryOperator<ClusterState> function) {
+    applied = function.apply(applied);
+    if (leadership != null) {
+      leadership.transformStates(function);
+    }
+    publisher.transformStates(function);
+  }
+
+  public void handleTimers(long nowNanos) {
+    snapshotGate.releaseIfConfirmed();
+    incidents.handleTimers(applied, leadership != null, nowNanos);
+    scrubSchedule.startPassIfDue(applied, nowNanos);
+    fetcher.handleTimers(appliedIndex, nowNanos);
+    if (isReloading()) {
+      return;
+    }
+    if (peers.isVoterMajority(divergence::isDisagreeing)) {
+      startReload("its digest at index=%d differs from the majority's".formatted(appliedIndex));
+    } else {
+      timeline.recordSequence(publisher.getState().getSequence());
+    }
+  }
+
+  private void startReload(String reason) {
+    LOG.error("leaving service to reload the state from a peer: {}", reason);
+    endLeadership();
+    timeline.getTimeline().clear();
+    incidents.discardRejections();
+    fetcher.startReload(reason);
+  }
+
+  private void handleScrubReport(Scrubber.Report report) {
+    if (isReloading()) {
+      // A reload waits for a quorum, and a rebuild needs none. Slot lists become assignments, so
+      // they must not be rebuilt from damaged primary records.
+      rebuildDerivedRecords(report.withoutSlotLists());
+      return;
+    }
+    if (report.digestMismatch()) {
+      if (peers.isVoterMajority(id -> id != context.serverId())) {
+        startReload(DIGEST_MISMATCH);
+      } else {
+        context.environment().failServer(DIGEST_MISMATCH + RESTART_ADVICE);
+      }
+      return;
+    }
+    rebuildDerivedRecords(report);
+    if (leadership != null) {
+      for (String name : report.damagedJobNames()) {
+        submitCommand(
+            Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName(name)), (_, _) -> {});
+      }
+    }
+  }
+
+  private void rebuildDerivedRecords(Scrubber.Report report) {
+    if (report.hasDerivedDamage()) {
+      transformStates(report::rebuildDerivedRecords);
+      incidents.reportRebuilds(report, applied);
+    }
+  }
+
+  public void reportIncident(Incident.Kind kind, String subject, String detail) {
+    incidents.reportIncident(kind, subject, detail);
+  }
+
+  private void submitCommand(Command.Builder command, CommandForwarder.Completion completion) {
+    forwarder.forwardCommand(
+        command.build(), new Acceptance(applied.getSequence(), context.readNanos()), completion);
+  }
+}

@@ -1,0 +1,179 @@
+package dev.tiller.worker.supervisor.process;
+
+import dev.tiller.worker.supervisor.TaskContext;
+import dev.tiller.worker.supervisor.TaskFiles;
+import dev.tiller.worker.supervisor.artifacts.DownloadCache;
+import dev.tiller.worker.supervisor.artifacts.TaskArtifacts;
+import dev.tiller.worker.supervisor.artifacts.TaskDownloads;
+import dev.tiller.worker.supervisor.artifacts.UnpackerRuntime;
+import dev.tiller.worker.supervisor.exec.ExecLauncher;
+import dev.tiller.worker.supervisor.logs.TaskLogs;
+import dev.tiller.worker.supervisor.logs.TaskSecrets;
+import dev.tiller.worker.supervisor.process.TaskCommand.Role;
+import dev.tiller.worker.supervisor.sandbox.ContainerSandbox;
+import dev.tiller.worker.supervisor.sandbox.HostSandbox;
+import dev.tiller.worker.supervisor.sandbox.Sandbox;
+import dev.tiller.worker.supervisor.sandbox.TaskNetwork;
+import dev.tiller.worker.supervisor.sandbox.UserIds;
+import dev.tiller.worker.supervisor.volumes.TaskVolumes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the sandboxes of all of a task's commands before the first one runs, so that no command
+ * can change a path on which another's mount is about to be made.
+ */
+public final class TaskProcesses {
+  /** A command that waits for its start. */
+  public record Step(TaskCommand command, CommandProcess process) {}
+
+  /** {@code steps} are in the order of their starts. {@code network} holds the task's namespace. */
+  public record Prepared(
+      List<Step> steps, @Nullable CommandProcess network, TaskFiles files, ExecLauncher launcher) {}
+
+  private final TaskContext task;
+  private final TaskCgroup cgroup;
+  private final TaskLogs logs;
+  private final TaskSecrets secrets;
+  private final List<CommandProcess> processes = new CopyOnWriteArrayList<>();
+  private volatile boolean killed;
+
+  public TaskProcesses(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
+    this.secrets = secrets;
+    this.task = task;
+    this.cgroup = cgroup;
+    this.logs = logs;
+  }
+
+  /** Blocks on the disk and on the task's volumes. */
+  public Prepared createProcesses(
+      List<TaskCommand> commands,
+      TaskDownloads downloads,
+      DownloadCache cache,
+      UnpackerRuntime unpacker)
+      throws IOException {
+    Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
+    for (TaskCommand command : commands) {
+      sandboxes.put(command, createSandbox(command, downloads));
+    }
+    Sandbox mainSandbox = List.copyOf(sandboxes.values()).getLast();
+    var files = new TaskFiles(task, mainSandbox.getHostIds());
+    createDirectories(files, mainSandbox);
+    cgroup.create(
+        task.getTemplate().getResources().toBuilder()
+            .setProcessCount(task.getProcessRlimit())
+            .build(),
+        task.countRuntimeThreads());
+    CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
+
+    List<Step> steps = new ArrayList<>();
+    // Once the step exists, its mounts keep the pinned files.
+    try (DownloadCache.Pin pin = cache.createPin()) {
+      var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, pin, unpacker);
+      if (unpacking != null) {
+        var sandbox =
+            new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
+        steps.add(createStep(unpacking.command(), sandbox, null));
+      }
+    }
+    for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
+      steps.add(createStep(entry.getKey(), entry.getValue(), network));
+    }
+    return new Prepared(
+        steps, network, files, new ExecLauncher(task, steps.getLast(), mainSandbox, cgroup));
+  }
+
+  /** Also kills those that are created later. */
+  public void killProcesses() {
+    killed = true;
+    processes.forEach(CommandProcess::killProcesses);
+  }
+
+  public List<Long> listInitPids() {
+    return processes.stream()
+        .filter(process -> !process.hasProgramExited())
+        .map(CommandProcess::getInitPid)
+        .toList();
+  }
+
+  public void waitForExits() {
+    processes.forEach(process -> process.whenExited().join());
+  }
+
+  /** The other commands have run nothing, and their exit may wait for a stalled mount. */
+  public void waitForStartedCommands() {
+    processes.stream()
+        .filter(CommandProcess::isStartAllowed)
+        .forEach(process -> process.whenExited().join());
+  }
+
+  private void addProcess(CommandProcess process) {
+    processes.add(process);
+    if (killed) {
+      process.killProcesses();
+      throw new CancellationException();
+    }
+  }
+
+  private Sandbox createSandbox(TaskCommand command, TaskDownloads downloads) throws IOException {
+    return command.image().isEmpty()
+        ? new HostSandbox(
+            task, command, UserIds.forHostCommand(task.settings(), command), List.of())
+        : new ContainerSandbox(task, command, downloads.getImageDirectory(command.image()));
+  }
+
+  private void createDirectories(TaskFiles files, Sandbox mainSandbox) throws IOException {
+    // Only another cluster's task can have had this id.
+    task.directory().deleteTaskDirectory(task.getId());
+    Files.createDirectory(task.getTaskDirectory());
+    task.directory().createLogDirectory(task.launch());
+    files.createWorkDirectory();
+    TaskVolumes.createMountParents(task, files.owner());
+    TaskVolumes.createSlotVolumes(task, mainSandbox);
+  }
+
+  private CommandProcess startNetwork() throws IOException {
+    CommandProcess network =
+        CommandProcess.createProcess(
+            TaskNetwork.prepareLaunch(task), logs, null, () -> secrets.createMask(task.launch()));
+    addProcess(network);
+    network.allowStart();
+    if (!network.whenStarted().join()) {
+      throw new IOException("cannot create the task's network: " + network.waitForStartError());
+    }
+    return network;
+  }
+
+  private Step createStep(TaskCommand command, Sandbox sandbox, @Nullable CommandProcess network)
+      throws IOException {
+    Sandbox.Launch launch = sandbox.prepareLaunch();
+    // A read token sees the task's log, but not the values of its variables.
+    CommandProcess process =
+        CommandProcess.createProcess(
+            new Sandbox.Launch(
+                launch.directory(),
+                ProcessLimits.limitCommand(task.settings(), launch.command()),
+                launch.containerStart()),
+            logs,
+            network,
+            () ->
+                secrets
+                    .createMask(task.launch())
+                    .withValues(TaskEnvironment.listProgramValues(task, command)));
+    addProcess(process);
+    CommandProcess.shareOutputPipes(process.getMainPid());
+    // PID 1 stays outside: the task ends when it acts on SIGKILL, which throttling would delay.
+    // So does the unpacking of an artifact, which a small CPU limit would draw out for minutes.
+    if (command.role() != Role.ARTIFACT) {
+      cgroup.addProcess(process.getMainPid());
+    }
+    return new Step(command, process);
+  }
+}

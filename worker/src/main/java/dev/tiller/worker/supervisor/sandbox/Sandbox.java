@@ -1,0 +1,36 @@
+package dev.tiller.worker.supervisor.sandbox;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The isolation of one command of a task. */
+public interface Sandbox {
+  /**
+   * What task-init.sh runs, after it has created the mounts that {@code directory} describes.
+   *
+   * @param containerStart if null, {@code command} prints an empty line just before the program
+   *     starts
+   */
+  record Launch(Path directory, List<String> command, @Nullable ContainerStart containerStart) {}
+
+  /** Returns the ids that the command has on the worker's machine. */
+  UserIds getHostIds();
+
+  /** Writes the sandbox's files. */
+  Launch prepareLaunch() throws IOException;
+
+  /**
+   * Returns the command that runs the health check in the namespaces of task-init.sh. Its standard
+   * input is the sandbox's file "check". {@code execId} is unique among checks and exec commands.
+   */
+  List<String> createCheckCommand(long execId);
+
+  /**
+   * Returns the command that runs {@code arguments}, unexpanded, in the namespaces of task-init.sh.
+   * Its standard input is the file {@code input}, which this may write, and the user's input is its
+   * descriptor 3.
+   */
+  List<String> prepareExec(List<String> arguments, Path input, long execId) throws IOException;
+}

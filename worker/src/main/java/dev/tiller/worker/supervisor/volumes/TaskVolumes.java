@@ -1,0 +1,139 @@
+package dev.tiller.worker.supervisor.volumes;
+
+import dev.tiller.core.model.HostVolumes;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.TaskPaths;
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.core.model.VolumeMounts;
+import dev.tiller.worker.supervisor.Directories;
+import dev.tiller.worker.supervisor.TaskContext;
+import dev.tiller.worker.supervisor.process.TaskCommand;
+import dev.tiller.worker.supervisor.sandbox.HostPaths;
+import dev.tiller.worker.supervisor.sandbox.MachineMounts;
+import dev.tiller.worker.supervisor.sandbox.Sandbox;
+import dev.tiller.worker.supervisor.sandbox.UserIds;
+import dev.tiller.worker.wire.HostPath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the directories of a task's volumes on the worker's machine. */
+public final class TaskVolumes {
+  /**
+   * {@code path} is absolute, or relative to the task's directory. {@code hiddenPaths} lie below
+   * {@code source}.
+   */
+  public record Volume(Path source, Path path, boolean readOnly, List<Path> hiddenPaths) {}
+
+  private TaskVolumes() {}
+
+  /** Servers of release 0.2.0 have stored jobs that fail these checks. */
+  private static void checkPaths(TaskTemplate template) throws IOException {
+    for (VolumeMount mount : template.getVolumesList()) {
+      if (!VolumeMounts.hasValidPath(mount)) {
+        throw new IOException("invalid volume path \"%s\"".formatted(mount.getPath()));
+      }
+      for (InlineFile file : template.getFilesList()) {
+        if (TaskPaths.arePathsNested(VolumeMounts.normalizePath(template, mount), file.getPath())) {
+          throw new IOException(
+              "volume path \"%s\" conflicts with the file \"%s\""
+                  .formatted(mount.getPath(), file.getPath()));
+        }
+      }
+    }
+  }
+
+  public static List<Volume> listVolumes(TaskContext task, TaskCommand command) throws IOException {
+    return listVolumes(task, command, /* findsHiddenPaths= */ true);
+  }
+
+  /** Without {@code findsHiddenPaths}, no file system is accessed, and the volumes list none. */
+  public static List<Volume> listVolumes(
+      TaskContext task, TaskCommand command, boolean findsHiddenPaths) throws IOException {
+    checkPaths(task.getTemplate());
+    List<Volume> volumes = new ArrayList<>();
+    for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      Path normalizedPath = Path.of(VolumeMounts.normalizePath(task.getTemplate(), mount));
+      Path path =
+          command.role() == TaskCommand.Role.ARTIFACT ? normalizedPath : Path.of(mount.getPath());
+      if (mount.hasHostVolume()) {
+        HostPath declared = task.settings().getHostVolumesMap().get(mount.getHostVolume());
+        if (declared == null) {
+          throw new IOException("the worker has no host volume " + mount.getHostVolume());
+        }
+        String namespace = Namespaces.getNamespace(task.launch().getJobName());
+        if (!HostVolumes.isOffered(declared.getNamespacesList(), namespace)) {
+          throw new IOException(
+              "the worker does not offer host volume %s to namespace %s; see --host-volume-namespaces"
+                  .formatted(mount.getHostVolume(), namespace));
+        }
+        boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
+        Path source =
+            findsHiddenPaths ? HostPaths.getSource(declared) : Path.of(declared.getPath());
+        List<Path> hiddenPaths =
+            findsHiddenPaths ? HostPaths.listHiddenPaths(task, source) : List.of();
+        volumes.add(new Volume(source, path, readOnly, hiddenPaths));
+      } else {
+        volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly(), List.of()));
+      }
+      if (command.image().isEmpty() && !path.equals(normalizedPath)) {
+        // The task's containers see the volume in the directory that all of its commands share.
+        Volume volume = volumes.getLast();
+        volumes.add(
+            new Volume(volume.source(), normalizedPath, volume.readOnly(), volume.hiddenPaths()));
+      }
+    }
+    return volumes;
+  }
+
+  /**
+   * Creates the slot's volumes that do not exist yet, and gives them to the user of {@code main}.
+   */
+  public static void createSlotVolumes(TaskContext task, Sandbox main) throws IOException {
+    // The agent has checked it, but a download may have taken long since.
+    if (task.launch().getVolumeCreated() && !Files.isDirectory(getSlotDirectory(task))) {
+      throw new IOException("the directory of the slot's volume has disappeared");
+    }
+    for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      if (mount.hasName()) {
+        Path volume = getSlotVolume(task, mount);
+        MachineMounts.checkVisible(volume);
+        if (!Files.exists(volume)) {
+          main.getHostIds().changeOwner(task.settings(), Directories.createPublic(volume));
+        }
+        VolumeOwnership.updateOwner(task, main, volume);
+      } else if (task.settings().containsHostVolumes(mount.getHostVolume())) {
+        MachineMounts.checkVisible(
+            Path.of(task.settings().getHostVolumesOrThrow(mount.getHostVolume()).getPath()));
+      }
+    }
+  }
+
+  /**
+   * Creates the volumes' ancestors in the task's directory, which would otherwise belong to root.
+   */
+  public static void createMountParents(TaskContext task, UserIds owner) throws IOException {
+    checkPaths(task.getTemplate());
+    for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      Path path = Path.of(VolumeMounts.normalizePath(task.getTemplate(), mount));
+      for (int count = 1; count < path.getNameCount() && !path.isAbsolute(); count++) {
+        Path parent = task.getWorkDirectory().resolve(path.subpath(0, count));
+        owner.changeOwner(
+            task.settings(), Directories.createBelow(task.getWorkDirectory(), parent));
+      }
+    }
+  }
+
+  private static Path getSlotVolume(TaskContext task, VolumeMount mount) {
+    return getSlotDirectory(task).resolve(mount.getName());
+  }
+
+  private static Path getSlotDirectory(TaskContext task) {
+    return task.directory()
+        .getSlotVolumesDirectory(task.launch().getJobName(), task.launch().getVolumeId());
+  }
+}
