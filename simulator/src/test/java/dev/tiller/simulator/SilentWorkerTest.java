@@ -12,9 +12,11 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.server.context.ServerEnvironment.Component;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** New tasks avoid the workers that have fallen silent, and only those. */
 class SilentWorkerTest extends DirectedTest {
   private static final int WORKER_COUNT = 60;
+  private static final int LARGE_WORKER_COUNT = 768;
   private static final int RACK_SIZE = 4;
   private static final long JOB_INTERVAL_NANOS = 20 * MILLISECOND;
 
@@ -93,6 +96,77 @@ class SilentWorkerTest extends DirectedTest {
         .containsExactlyInAnyOrderElementsOf(
             rack.stream().map(machine -> machine.info.getName()).toList());
     heal.run();
+  }
+
+  @Test
+  void threeSilentWorkersOfALargeDatacenterCauseProbesOfOnlyASample() {
+    startLargeFleet();
+    List<Machine> datacenter = listMachines("dc0");
+    List<Machine> silentMachines =
+        List.of(datacenter.get(0), datacenter.get(RACK_SIZE), datacenter.get(2 * RACK_SIZE));
+    Set<Machine> probedMachines = new HashSet<>();
+    for (Machine machine : datacenter) {
+      machine.dropsMessage =
+          message -> {
+            if (message.hasProbe()) {
+              probedMachines.add(machine);
+            }
+            return false;
+          };
+    }
+    Runnable heal = isolateMachines(silentMachines);
+
+    silentMachines.forEach(machine -> submitJob(getFollower(), createPinnedJob(machine)));
+    cluster.runFor(SECOND);
+
+    assertThat(listUnresponsiveNames()).hasSize(3);
+    assertThat(probedMachines.size()).isBetween(1, datacenter.size() / 2);
+    heal.run();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void silentSampleRevealsTheRestOfALargeDatacenter(int lossDivisor) {
+    startLargeFleet();
+    List<Machine> datacenter = listMachines("dc0");
+    List<Machine> silentMachines = datacenter.subList(0, datacenter.size() / lossDivisor);
+    Runnable heal = isolateMachines(silentMachines);
+
+    for (int rackIndex = 0; rackIndex < 3; rackIndex++) {
+      submitJob(getFollower(), createPinnedJob(silentMachines.get(rackIndex * RACK_SIZE)));
+    }
+    cluster.runFor(600 * MILLISECOND);
+
+    assertThat(listUnresponsiveNames()).hasSameSizeAs(silentMachines);
+    heal.run();
+  }
+
+  @Test
+  void workersThatAreLateRepeatedlyCauseALimitedNumberOfProbes() {
+    startLargeFleet();
+    List<Machine> lateMachines = cluster.machines.subList(0, LARGE_WORKER_COUNT / 4);
+    List<GatewayMessage> messages = new ArrayList<>();
+    for (Machine machine : cluster.machines.subList(lateMachines.size(), LARGE_WORKER_COUNT)) {
+      machine.dropsMessage = message -> !messages.add(message);
+    }
+
+    for (int round = 0; round < 5; round++) {
+      List<Runnable> resumes = lateMachines.stream().map(Machine::pauseAgent).toList();
+      for (String datacenter : List.of("dc0", "dc1", "dc2")) {
+        for (int rackIndex = 0; rackIndex < 3; rackIndex++) {
+          Machine machine = listMachines(datacenter).get(rackIndex * RACK_SIZE);
+          submitJob(getFollower(), createPinnedJob(machine));
+        }
+      }
+      cluster.runFor(600 * MILLISECOND);
+      resumes.forEach(Runnable::run);
+      cluster.runFor(2 * SECOND);
+    }
+
+    // Two for each connection, and the round of probes that reaches that limit.
+    int connectionCount = 3 * LARGE_WORKER_COUNT;
+    assertThat(messages.stream().filter(GatewayMessage::hasProbe).count())
+        .isBetween(1L, 3L * connectionCount);
   }
 
   @Test
@@ -185,26 +259,34 @@ class SilentWorkerTest extends DirectedTest {
 
   @Test
   void distantWorkersAreNotMarked() {
-    startFleet(() ->
-        faults.impairPackets(
-            faults.getServerHostIds(),
-            listMachines("dc0").stream().map(machine -> machine.hostId).toList(),
-            0,
-            200 * MILLISECOND));
+    startFleet(
+        WORKER_COUNT,
+        () ->
+            faults.impairPackets(
+                faults.getServerHostIds(),
+                listMachines("dc0").stream().map(machine -> machine.hostId).toList(),
+                0,
+                200 * MILLISECOND));
 
     submitJobs(getFollower(), 4 * SECOND);
 
     assertThat(markCount).isZero();
   }
 
-  private void startFleet() {
-    startFleet(() -> {});
+  private void startLargeFleet() {
+    startFleet(LARGE_WORKER_COUNT, () -> {});
+    // Connections that open late get a probe, which measures their round trip.
+    cluster.runFor(10 * SECOND);
   }
 
-  /** Starts five servers, and three datacenters of five racks. */
-  private void startFleet(Runnable configureNetwork) {
+  private void startFleet() {
+    startFleet(WORKER_COUNT, () -> {});
+  }
+
+  /** Starts five servers, and three datacenters with racks of RACK_SIZE workers. */
+  private void startFleet(int workerCount, Runnable configureNetwork) {
     cluster = new Cluster(Cluster.Options.createDefault(1, 5, 0));
-    for (int index = 0; index < WORKER_COUNT; index++) {
+    for (int index = 0; index < workerCount; index++) {
       WorkerInfo.Builder info =
           Cluster.createWorkerInfo(index).toBuilder().setDatacenter("dc" + index % 3);
       info.setAttributes(

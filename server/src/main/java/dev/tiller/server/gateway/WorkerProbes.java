@@ -1,6 +1,7 @@
 package dev.tiller.server.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tiller.client.TokenBucket;
 import dev.tiller.core.model.ProbeResult;
@@ -40,6 +41,15 @@ final class WorkerProbes {
   /** An overloaded cluster confirms every launch late, and must not get a probe for each. */
   private static final int LAUNCH_PROBES_PER_SECOND = 100;
 
+  /**
+   * Probes of racks and datacenters end for the period at this many for each session. Workers that
+   * are only overloaded are marked again and again, and more probes would add to their load.
+   */
+  private static final int DOMAIN_PROBES_PER_SESSION = 2;
+
+  private static final int MIN_DOMAIN_PROBES_PER_PERIOD = 256;
+  private static final long DOMAIN_PERIOD_NANOS = SECONDS.toNanos(15);
+
   /** A longer round trip may have been measured under load, so it is measured again. */
   private static final long SHORT_ROUND_TRIP_NANOS = GRACE_NANOS / 4;
 
@@ -64,6 +74,8 @@ final class WorkerProbes {
   private long meanDelayNanos;
 
   private long checkedNanos;
+  private long domainPeriodStartNanos;
+  private int domainProbeCount;
 
   WorkerProbes(GatewayHost host, BatchSender batches) {
     this.host = host;
@@ -124,7 +136,19 @@ final class WorkerProbes {
         startProbe(launch.session(), launch.sequence());
       }
     }
-    Predicate<WorkerState> isSuspect = domains.pollSuspects(nowNanos);
+    probeDomains(state, sessions, nowNanos);
+  }
+
+  private void probeDomains(ClusterState state, Collection<Session> sessions, long nowNanos) {
+    if (domainProbeCount == 0 || nowNanos - domainPeriodStartNanos >= DOMAIN_PERIOD_NANOS) {
+      domainPeriodStartNanos = nowNanos;
+      domainProbeCount = 0;
+    }
+    if (domainProbeCount
+        >= Math.max(MIN_DOMAIN_PROBES_PER_PERIOD, DOMAIN_PROBES_PER_SESSION * sessions.size())) {
+      return;
+    }
+    Predicate<WorkerState> isSuspect = domains.pollSuspects(state, nowNanos);
     if (isSuspect == null) {
       return;
     }
@@ -133,7 +157,9 @@ final class WorkerProbes {
       if (worker != null
           && worker.status() == Worker.Status.READY
           && !worker.isUnresponsive()
+          && !unansweredProbes.containsKey(session)
           && isSuspect.test(worker)) {
+        domainProbeCount++;
         startProbe(session, state.getSequence());
       }
     }
