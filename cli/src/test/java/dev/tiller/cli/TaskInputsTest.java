@@ -97,6 +97,45 @@ class TaskInputsTest {
   }
 
   @Test
+  void planWarnsOfEachMissingSecret() throws Exception {
+    cli.runSuccessfully("secret", "put", "present", "value");
+    Path file =
+        cli.writeFile(
+            "planned.yaml",
+            """
+            name: planned
+            command: ['true']
+            secrets: {FIRST: absent_variable, SECOND: present}
+            files:
+              - {path: rendered, template: "{{secrets.absent_file}} {{secrets.present}}"}
+              - {path: literal, content: "{{secrets.literal}}"}
+            """);
+
+    Cli.Result result = cli.runCommand("job", "plan", file);
+
+    assertThat(result.stderr().lines().filter(line -> line.startsWith("warning")))
+        .containsExactly(
+            "warning: job planned: secret absent_file does not exist, so tasks would fail to start",
+            "warning: job planned: secret absent_variable does not exist, so tasks would fail to start");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void failedRolloutNamesTheMissingSecretAndNoExitCode() throws Exception {
+    Path file =
+        cli.writeFile(
+            "unstartable.yaml",
+            "{name: unstartable, command: [sleep, '600'], secrets: {KEY: absent}, restart: {delay: 100ms}}");
+
+    Cli.Result result = cli.runCommand("job", "run", file);
+
+    assertThat(result.stderr())
+        .containsPattern("rollout of version 1 failed: .*secret absent does not exist")
+        .doesNotContain("exit code");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
   void missingSecretFailsTheStartAndIsNamed() throws Exception {
     Path file =
         cli.writeFile(

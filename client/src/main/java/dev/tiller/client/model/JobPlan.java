@@ -1,6 +1,7 @@
 package dev.tiller.client.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public record JobPlan(
     String namespace,
     @Nullable List<String> warnings) {
 
+  /** Returns this plan with {@code texts} after its own warnings. */
   public JobPlan withWarnings(List<String> texts) {
     return texts.isEmpty()
         ? this
@@ -44,7 +46,7 @@ public record JobPlan(
             blockedReason,
             placements,
             namespace,
-            texts);
+            warnings == null ? texts : Stream.concat(warnings.stream(), texts.stream()).toList());
   }
 
   /** The number of new tasks that one worker would get. */

@@ -71,6 +71,16 @@ public final class Slots {
     return task.getStartedAtMs() != 0;
   }
 
+  /** The exit code is also 0 if no process exited, as after a failed start. */
+  public static boolean hasExitCode(TaskEnd end) {
+    return end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;
+  }
+
+  /** Returns a suffix for the reason of {@code end}, which is empty if it has no exit code. */
+  public static String formatExitCode(TaskEnd end) {
+    return hasExitCode(end) ? " with exit code " + end.getExitCode() : "";
+  }
+
   /** Returns whether {@code reason} counts against the restart policy. */
   public static boolean isFailure(StopReason reason) {
     return switch (reason) {

@@ -5,6 +5,7 @@ import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
@@ -196,8 +197,8 @@ public final class FaultyWorkers {
   /** Every token can read a worker, so this names no job. */
   private static String formatEvidence(Evidence evidence) {
     TaskEnd failure = evidence.failure();
-    return "task %d ended as %s with exit code %d"
-        .formatted(failure.getTaskId(), failure.getReason(), failure.getExitCode());
+    return "task %d ended as %s%s"
+        .formatted(failure.getTaskId(), failure.getReason(), Slots.formatExitCode(failure));
   }
 
   /** Checks a few of the avoided workers, and lets those whose time is over take tasks again. */

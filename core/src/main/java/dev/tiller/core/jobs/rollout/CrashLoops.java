@@ -4,6 +4,7 @@ import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.jobs.JobStrategy;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public final class CrashLoops {
     Slot slot = slots.getFirst();
     TaskEnd end = slot.getLastEnd();
     return new Reason(
-        "%s%s: slot %d has failed %d times in a row%s, last task %d as %s with exit code %d"
+        "%s%s: slot %d has failed %d times in a row%s, last task %d as %s%s"
             .formatted(
                 slots.size(),
                 slots.size() == 1 ? " slot keeps failing" : " slots keep failing",
@@ -43,7 +44,7 @@ public final class CrashLoops {
                 isAbandoned(job, slot) ? " and is given up" : "",
                 end.getTaskId(),
                 end.getReason().name().toLowerCase(Locale.ROOT),
-                end.getExitCode()),
+                Slots.formatExitCode(end)),
         end);
   }
 

@@ -287,8 +287,8 @@ public final class Rollouts {
         .setFailedTask(end)
         .setFailedSlotIndex(slot.getIndex())
         .setDetail(
-            "task %d ended as %s with exit code %d, and its slot keeps failing"
-                .formatted(end.getTaskId(), end.getReason(), end.getExitCode()));
+            "task %d ended as %s%s, and its slot keeps failing"
+                .formatted(end.getTaskId(), end.getReason(), Slots.formatExitCode(end)));
   }
 
   /**

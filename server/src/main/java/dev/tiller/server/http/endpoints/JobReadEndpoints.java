@@ -27,6 +27,7 @@ import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.JobViews;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.http.writes.EntityTags;
+import dev.tiller.server.inputs.MissingSecrets;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
 import java.util.Optional;
@@ -174,7 +175,8 @@ public final class JobReadEndpoints {
           JobPreview.previewJob(
               state, spec, System.currentTimeMillis(), exchange::checkRequestIsOpen);
       ProblemException.requireSuccess(preview.result());
-      return JobViews.renderPlan(state, spec, preview, visibility);
+      return JobViews.renderPlan(state, spec, preview, visibility)
+          .withWarnings(MissingSecrets.listWarnings(state, command.getSpec()));
     });
   }
 }

@@ -30,6 +30,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -90,7 +91,7 @@ public final class JobViews {
         spec.getPriority(),
         getSlotCount(job),
         tasks,
-        job.record().hasRollout() && !job.record().getStopped() ? renderRollout(state, job) : null,
+        job.record().hasRollout() && !job.record().getStopped() ? renderRollout(state, job, visibility) : null,
         emptyToNull(Templates.explainBlock(job.record())),
         emptyToNull(job.record().getQuarantineReason()),
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
@@ -206,7 +207,7 @@ public final class JobViews {
             : WaitReasons.explainMove(state, job));
   }
 
-  private static RolloutProgress renderRollout(ClusterState state, JobState job) {
+  private static RolloutProgress renderRollout(ClusterState state, JobState job, Visibility visibility) {
     long revision = job.getCurrentVersion().getRevision();
     int updatedCount = 0;
     int healthyCount = 0;
@@ -240,7 +241,15 @@ public final class JobViews {
         updatedCount,
         healthyCount,
         zeroToNull(rollout.getFailedVersion()),
-        emptyToNull(rollout.getDetail()),
+        emptyToNull(explainRolloutFailure(rollout, visibility)),
         waitReason);
+  }
+
+  /** The stored detail has the failed task's exit code. Without one, its text is the only cause. */
+  private static String explainRolloutFailure(Rollout rollout, Visibility visibility) {
+    TaskEnd end = rollout.getFailedTask();
+    return Slots.hasExitCode(end)
+        ? rollout.getDetail()
+        : TaskText.ofDetail(end).appendTo(rollout.getDetail(), "; cause: ", visibility);
   }
 }

@@ -12,7 +12,6 @@ import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.ClusterState;
@@ -171,7 +170,6 @@ public sealed interface TaskEntry {
 
     @Override
     public TaskInfo renderTask(ClusterState state, Visibility visibility, LeaseEnds leaseEnds) {
-      boolean hasExitCode = end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;
       return new TaskInfo(
           end.getTaskId(),
           Namespaces.getLocalName(jobName),
@@ -184,7 +182,7 @@ public sealed interface TaskEntry {
           toInstantOrNull(end.getStartedAtMs()),
           toInstantOrNull(end.getEndedAtMs()),
           ApiJson.formatEnum(end.getReason()),
-          hasExitCode ? end.getExitCode() : null,
+          Slots.hasExitCode(end) ? end.getExitCode() : null,
           emptyToNull(TaskText.ofDetail(end).formatFor(visibility)),
           failureCount,
           Namespaces.getNamespace(jobName),
