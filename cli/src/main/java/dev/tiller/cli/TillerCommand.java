@@ -20,6 +20,11 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
 import dev.tiller.cli.support.Formats;
 import dev.tiller.client.ClientPreloader;
+import dev.tiller.client.model.JobStatus;
+import dev.tiller.client.model.JobType;
+import dev.tiller.client.model.TaskState;
+import dev.tiller.client.model.TokenRole;
+import dev.tiller.client.model.WorkerStatus;
 import java.io.PrintWriter;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Method;
@@ -103,6 +108,11 @@ public final class TillerCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .registerConverter(Duration.class, Formats::parseDuration)
+        .registerConverter(JobStatus.class, text -> Formats.parseEnum(JobStatus.class, text))
+        .registerConverter(JobType.class, text -> Formats.parseEnum(JobType.class, text))
+        .registerConverter(TaskState.class, text -> Formats.parseEnum(TaskState.class, text))
+        .registerConverter(TokenRole.class, text -> Formats.parseEnum(TokenRole.class, text))
+        .registerConverter(WorkerStatus.class, text -> Formats.parseEnum(WorkerStatus.class, text))
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, _, _) -> Failures.reportFailure(failure));
   }

@@ -3,6 +3,7 @@ package dev.tiller.bench.search;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.tiller.client.json.ApiEnums;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.JobSpec;
@@ -311,7 +312,7 @@ final class JobGroup {
         new JobDefinition.Schedule(
             draws.drawElement(List.of("* * * * *", "30 1 * * *", "0 0 29 2 *")),
             draws.drawElement(List.of("UTC", "America/New_York")),
-            draws.drawElement(List.of(JobDefinition.Overlap.values()))));
+            draws.drawElement(ApiEnums.listKnownConstants(JobDefinition.Overlap.class))));
     setSometimes("timeout", 6, "1m");
     setSometimes("parameters", 6, new JobDefinition.Parameters(null, List.of("REGION")));
     String other = earlierGroups.isEmpty() ? "missing" : draws.drawElement(earlierGroups).prefix;

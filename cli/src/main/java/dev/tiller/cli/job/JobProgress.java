@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a job's state means for a user who waits for one change. */
 record JobProgress(Phase phase, String description) {
+  private static final JobProgress UNRECOGNIZED_STATUS =
+      new JobProgress(Phase.IN_PROGRESS, "its status needs a newer CLI; waiting until it changes");
+
   enum Phase {
     IN_PROGRESS,
     BLOCKED,
@@ -54,6 +57,7 @@ record JobProgress(Phase phase, String description) {
     Phase stoppedPhase = goal == Goal.STOPPED ? Phase.SUCCEEDED : Phase.FAILED;
     Phase startedPhase = goal == Goal.DEPLOYED ? Phase.SUCCEEDED : Phase.IN_PROGRESS;
     return switch (job.status()) {
+      case UNRECOGNIZED -> UNRECOGNIZED_STATUS;
       case QUARANTINED -> new JobProgress(Phase.FAILED, "quarantined: " + job.quarantineReason());
       case STOPPED -> new JobProgress(stoppedPhase, "stopped");
       case STOPPING -> new JobProgress(Phase.IN_PROGRESS, describeTasks(job));
@@ -74,6 +78,9 @@ record JobProgress(Phase phase, String description) {
     RolloutProgress rollout = job.rollout();
     if (rollout != null && rollout.status() == RolloutStatus.FAILED) {
       return new JobProgress(Phase.FAILED, describeFailure(job));
+    }
+    if (rollout != null && rollout.status() == RolloutStatus.UNRECOGNIZED) {
+      return UNRECOGNIZED_STATUS;
     }
     if (job.status() == JobStatus.BLOCKED) {
       return new JobProgress(

@@ -1,11 +1,13 @@
 package dev.tiller.cli.support;
 
+import dev.tiller.client.json.ApiEnums;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.server.jobspec.Units;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
@@ -38,6 +40,18 @@ public final class Formats {
           default -> value.toString();
         };
     return text.isEmpty() ? "-" : escapeControlCharacters(text);
+  }
+
+  /** Parses an option's value as a known constant of one of the API's enums, in any case. */
+  public static <T extends Enum<T>> T parseEnum(Class<T> type, String text) {
+    List<T> constants = ApiEnums.listKnownConstants(type);
+    for (T constant : constants) {
+      if (constant.name().equalsIgnoreCase(text)) {
+        return constant;
+      }
+    }
+    String names = constants.stream().map(ApiJson::formatEnum).collect(Collectors.joining(", "));
+    throw new TypeConversionException("expected one of %s, found '%s'".formatted(names, text));
   }
 
   /** Keeps text from jobs and workers from breaking a line or controlling the terminal. */

@@ -22,7 +22,7 @@ public final class ApiJson {
   public static final int MAX_NESTING_DEPTH = 16;
   static final int MAX_INPUT_TOKEN_COUNT = 750_000;
 
-  /** Ignores unknown fields, so that a client can read the responses of a newer server. */
+  /** Accepts unknown fields and enum values, so that a client can read the responses of a newer server. */
   public static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -30,12 +30,14 @@ public final class ApiJson {
                       StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
                   .build())
           .addModule(RecordInstantiators.createModule())
+          .addModule(ApiEnums.createModule())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .enable(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .withCoercionConfigDefaults(
               config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
@@ -59,11 +61,12 @@ public final class ApiJson {
     return INPUT_FACTORY.createParser(ObjectReadContext.empty(), json);
   }
 
-  /** Returns a reader of users' input, which rejects unknown and repeated fields. */
+  /** Returns a reader of users' input, which rejects unknown enum values, and unknown and repeated fields. */
   public static ObjectReader createStrictReader(Class<?> type) {
     return MAPPER
         .readerFor(type)
         .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .without(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
         .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
   }
 

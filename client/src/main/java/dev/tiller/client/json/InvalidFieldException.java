@@ -3,7 +3,6 @@ package dev.tiller.client.json;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;
@@ -104,7 +103,7 @@ public final class InvalidFieldException extends RuntimeException {
 
   private static String describeType(Class<?> type) {
     if (type.isEnum()) {
-      return Arrays.stream(type.getEnumConstants())
+      return ApiEnums.listKnownConstants(type).stream()
           .map(constant -> ApiJson.formatEnum((Enum<?>) constant))
           .collect(joining(", ", "one of ", ""));
     } else if (type == String.class) {

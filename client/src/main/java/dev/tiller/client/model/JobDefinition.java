@@ -1,6 +1,7 @@
 package dev.tiller.client.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.LinkedHashMap;
@@ -176,7 +177,10 @@ public record JobDefinition(
   public enum HealthCheckType {
     HTTP,
     TCP,
-    COMMAND
+    COMMAND,
+    /** A value of a newer server. Never valid as input. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
   }
 
   /**
@@ -210,7 +214,10 @@ public record JobDefinition(
   public enum Overlap {
     SKIP,
     ALLOW,
-    WAIT
+    WAIT,
+    /** A value of a newer server. Never valid as input. */
+    @JsonEnumDefaultValue
+    UNRECOGNIZED
   }
 
   /** The environment variables that a dispatch must or may set. */

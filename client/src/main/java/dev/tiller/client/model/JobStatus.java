@@ -1,5 +1,7 @@
 package dev.tiller.client.model;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+
 /** The condition of a job as a whole. */
 public enum JobStatus {
   /** Some slots have no task that is known to have started and to run. */
@@ -19,5 +21,8 @@ public enum JobStatus {
   STOPPING,
   STOPPED,
   /** Damaged beyond repair; see {@link JobSummary#quarantineReason}. */
-  QUARANTINED
+  QUARANTINED,
+  /** A value of a newer server. Never valid as input. */
+  @JsonEnumDefaultValue
+  UNRECOGNIZED
 }

@@ -1,9 +1,14 @@
 package dev.tiller.client.model;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+
 /** The phase of a task. */
 public enum TaskState {
   STARTING,
   RUNNING,
   STOPPING,
-  STOPPED
+  STOPPED,
+  /** A value of a newer server. Never valid as input. */
+  @JsonEnumDefaultValue
+  UNRECOGNIZED
 }

@@ -1,5 +1,7 @@
 package dev.tiller.client.model;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+
 /**
  * What a token permits. READ, DEPLOY and ADMIN each include the one before; JOIN only enrols
  * workers.
@@ -8,5 +10,8 @@ public enum TokenRole {
   READ,
   DEPLOY,
   ADMIN,
-  JOIN
+  JOIN,
+  /** A value of a newer server. Never valid as input. */
+  @JsonEnumDefaultValue
+  UNRECOGNIZED
 }

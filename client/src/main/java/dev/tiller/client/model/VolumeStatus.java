@@ -1,5 +1,7 @@
 package dev.tiller.client.model;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+
 /** What the cluster knows of a volume's directory. */
 public enum VolumeStatus {
   /** Its worker has not reported its creation yet. */
@@ -8,5 +10,8 @@ public enum VolumeStatus {
   /** Its worker lacks it, or was removed. Its slot starts no task. */
   MISSING,
   /** A worker holds it, and it belongs to no slot. */
-  UNCLAIMED
+  UNCLAIMED,
+  /** A value of a newer server. Never valid as input. */
+  @JsonEnumDefaultValue
+  UNRECOGNIZED
 }

@@ -433,6 +433,7 @@ class JobApiTest {
           POST   | /v1/jobs/bad/scale | {"count":1} | 404 | does not exist
           POST   | /v1/batch/submit | {"jobs":[null]} | 400 | jobs[0]
           DELETE | /v1/jobs/bad?purge=maybe | | 400 | purge: expected one of
+          GET    | /v1/jobs?status=unrecognized | | 400 | status: expected one of
           GET    | /v1/jobs?limit=0 | | 400 | limit: must be
           GET    | /v1/tasks/abc | | 400 | id: expected an integer
           GET    | /v1/events?after=999999999999 | | 410 | cursor

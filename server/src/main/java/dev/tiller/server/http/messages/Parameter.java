@@ -2,11 +2,11 @@ package dev.tiller.server.http.messages;
 
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
+import dev.tiller.client.json.ApiEnums;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.Arrays;
 import java.util.List;
 
 /** A query parameter, of type String, Long, Instant, Boolean or an enum. */
@@ -23,7 +23,7 @@ public record Parameter<T>(String name, Class<T> type, String description) {
       return type.cast(parseTime(text));
     }
     List<?> values =
-        type == Boolean.class ? List.of(true, false) : Arrays.asList(type.getEnumConstants());
+        type == Boolean.class ? List.of(true, false) : ApiEnums.listKnownConstants(type);
     for (Object value : values) {
       if (value.toString().equalsIgnoreCase(text)) {
         return type.cast(value);

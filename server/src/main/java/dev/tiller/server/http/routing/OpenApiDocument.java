@@ -3,6 +3,7 @@ package dev.tiller.server.http.routing;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.CaseFormat;
 import dev.tiller.client.ApiHeaders;
+import dev.tiller.client.json.ApiEnums;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.Problem;
@@ -154,7 +155,7 @@ public final class OpenApiDocument {
           name,
           raw.isEnum()
               ? createSchema("string")
-                  .set("enum", ApiJson.MAPPER.valueToTree(raw.getEnumConstants()))
+                  .set("enum", ApiJson.MAPPER.valueToTree(ApiEnums.listKnownConstants(raw)))
               : describeRecord(type));
     }
     return ApiJson.MAPPER.createObjectNode().put("$ref", "#/components/schemas/" + name);
