@@ -75,6 +75,79 @@ class MockApiTest {
     assertThat(result.exitCode()).isEqualTo(expectedExitCode);
   }
 
+  /** N880. Server 1 answers, and server 3 is unreachable. */
+  @ParameterizedTest
+  @CsvSource({
+    "follower, true, true, unconfirmed; server 1 is not up to date; servers that are serving: 2",
+    "follower, true, false, unconfirmed; server 1 is not up to date; servers that are serving: none",
+    "non_voter, true, true, unconfirmed; server 1 is not up to date; servers that are serving: 2",
+    "non_voter, true, false, NO; this is server 1's view",
+    "follower, false, true, NO; this is server 1's view"
+  })
+  void quorumOfAServerThatIsCatchingUpDependsOnItsPeers(
+      String peerRole,
+      boolean isPeerReachable,
+      boolean isPeerServing,
+      String expectedQuorum)
+      throws Exception {
+    String server =
+        "{'id':%d,'host':'127.0.0.1','http_port':1,'role':'%s','reachable':%s,'serving':%s,"
+            + "'unavailable_reason':'catching up with the log','applied_index':1,'lag':0,"
+            + "'plan_count':0,'worker_count':0}";
+    String cluster =
+        "{'server_id':1,'linearizable':false,'term':2,'feature_level':4,'placements_held':false,"
+            + "'servers':[%s,%s,%s]}"
+                .formatted(
+                    server.formatted(1, "follower", true, false),
+                    server.formatted(2, peerRole, isPeerReachable, isPeerServing),
+                    server.formatted(3, "follower", false, false));
+
+    Cli.Result result =
+        createCli(request -> sendJson(request, cluster)).runCommand("cluster", "status");
+
+    assertThat(result.stdout()).containsPattern("Quorum:? +" + expectedQuorum);
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
+  }
+
+  /** N730. */
+  @ParameterizedTest
+  @CsvSource({"hibernating, succeeded", "running, hibernating"})
+  void waitContinuesThroughAStatusOfANewerServer(String jobStatus, String rolloutStatus)
+      throws Exception {
+    String newerJob =
+        formatJob(jobStatus, 2, "")
+            .replace(
+                "'count':1,",
+                "'count':1,'rollout':{'status':'%s','version':2,'desired_count':1,"
+                        .formatted(rolloutStatus)
+                    + "'updated_count':1,'healthy_count':1},");
+    Cli cli =
+        createCli(request -> {
+          if (request.path().equals("/v1/jobs/web")) {
+            boolean isEarly = requestCount.incrementAndGet() <= 3;
+            sendJson(request, isEarly ? newerJob : formatJob("running", 2, ""));
+          } else {
+            sendJson(request, CHANGE);
+          }
+        });
+
+    Cli.Result result = cli.runCommand("job", "revert", "web", 1);
+
+    assertThat(result.stderr()).containsSubsequence("needs a newer CLI", "[done]");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hibernating", "unrecognized"})
+  void statusOptionAcceptsOnlyKnownValues(String status) throws Exception {
+    Cli.Result result =
+        createCli(request -> sendProblem(request, 400))
+            .runCommand("job", "list", "--status", status);
+
+    assertThat(result.stderr()).contains("stopped, quarantined, found");
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
+  }
+
   /** N525. The command saves version 2, which continues the rollout of version 1. */
   @Test
   void revertOfARolloutThatAnEarlierVersionBeganIsReported() throws Exception {

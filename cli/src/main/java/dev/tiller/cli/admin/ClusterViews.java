@@ -4,7 +4,10 @@ import com.google.common.net.HostAndPort;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.Repair;
+import dev.tiller.client.model.ServerRole;
 import dev.tiller.client.model.ServerStatus;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** The text form of a cluster's status. */
 final class ClusterViews {
@@ -13,13 +16,7 @@ final class ClusterViews {
   static String renderStatus(ClusterStatus cluster) {
     String summary =
         new Table<ClusterStatus>()
-            .addColumn(
-                "Quorum",
-                status ->
-                    status.linearizable()
-                        ? "yes"
-                        : "NO; this is server %d's view, which may be stale"
-                            .formatted(status.serverId()))
+            .addColumn("Quorum", ClusterViews::describeQuorum)
             .addColumn(
                 "Leader",
                 status -> status.leaderId() == null ? "none" : "server " + status.leaderId())
@@ -43,7 +40,7 @@ final class ClusterViews {
                 "Jobs",
                 status ->
                     status.jobCount() == null
-                        ? "unknown, as are workers and tasks: this server has had no quorum since it started, or for 5 minutes"
+                        ? "unknown, as are workers and tasks: this server has not been up to date since it started, or for 5 minutes"
                         : status.jobCount())
             .addColumn("Tasks", ClusterStatus::taskCount)
             .addColumn("Repairs", ClusterStatus::repairCount)
@@ -69,6 +66,28 @@ final class ClusterViews {
         .addColumn("Kind", Repair::kind)
         .addColumn("Subject", Repair::subject)
         .addColumn("Detail", Repair::detail);
+  }
+
+  /** A server also fails a linearizable read while it lags behind a quorum that works. */
+  private static String describeQuorum(ClusterStatus cluster) {
+    if (cluster.linearizable()) {
+      return "yes";
+    }
+    String servingIds =
+        cluster.servers().stream()
+            .filter(server ->
+                server.id() != cluster.serverId() && server.reachable() && server.serving())
+            .map(server -> Integer.toString(server.id()))
+            .collect(Collectors.joining(", "));
+    List<ServerStatus> voters =
+        cluster.servers().stream().filter(server -> server.role() != ServerRole.NON_VOTER).toList();
+    boolean reachesMajority =
+        2 * voters.stream().filter(ServerStatus::reachable).count() > voters.size();
+    if (!reachesMajority && servingIds.isEmpty()) {
+      return "NO; this is server %d's view, which may be stale".formatted(cluster.serverId());
+    }
+    return "unconfirmed; server %d is not up to date; servers that are serving: %s"
+        .formatted(cluster.serverId(), servingIds.isEmpty() ? "none" : servingIds);
   }
 
   private static String describeHealth(ServerStatus server) {
