@@ -50,6 +50,16 @@ serving peers and "catching up with the log". The total of 104 and the detail of
 HAProxy's `option httpchk` sends `OPTIONS`, which got 405. The router treats it as `GET` below `/health/` only, so that no
 other read gains a method. `QuorumLossApiTest.healthChecksAnswerOptionsLikeGet` failed with 405 first.
 
+## N880
+
+`tiller cluster status` had the same cause as the page: it printed "Quorum: NO" above a row of a serving peer. It now applies the
+page's rule, and otherwise prints "unconfirmed" and the servers that serve.
+`MockApiTest.quorumOfAServerThatIsCatchingUpDependsOnItsPeers` reproduced it with the response described above.
+
+The first draft printed "yes" and exited with 0 if a peer serves. It was dropped without a measurement: the peer's state is the last one
+heard, so just after a loss of the quorum that could be a wrong "yes". The exit status stays 1 unless the read was linearizable.
+
 ## Open
 
-N880, read from the code: `tiller cluster status` prints "Quorum NO" if the only server that it reaches is catching up.
+N881: the history names a stop only while the job is stopped, because the API does not mark stops. No fix was attempted.
+`JobHistoryApiTest.stopDiffersFromASubmissionOfTheSameDefinition` is expected to fail, and prescribes no field's name.
