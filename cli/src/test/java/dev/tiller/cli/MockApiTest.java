@@ -85,10 +85,7 @@ class MockApiTest {
     "follower, false, true, NO; this is server 1's view"
   })
   void quorumOfAServerThatIsCatchingUpDependsOnItsPeers(
-      String peerRole,
-      boolean isPeerReachable,
-      boolean isPeerServing,
-      String expectedQuorum)
+      String peerRole, boolean isPeerReachable, boolean isPeerServing, String expectedQuorum)
       throws Exception {
     String server =
         "{'id':%d,'host':'127.0.0.1','http_port':1,'role':'%s','reachable':%s,'serving':%s,"

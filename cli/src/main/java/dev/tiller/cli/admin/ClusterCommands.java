@@ -142,7 +142,9 @@ public final class ClusterCommands {
         output);
   }
 
-  @Command(name = "status", description = "Show the servers. Exits with 1 unless one confirms a quorum.")
+  @Command(
+      name = "status",
+      description = "Show the servers. Exits with 1 unless one confirms a quorum.")
   int printStatus(@Mixin ClientOptions client, @Mixin Output output) {
     ClusterStatus status = client.execute(Api.getCluster());
     output.printResult(status, () -> ClusterViews.renderStatus(status));

@@ -22,7 +22,10 @@ public final class ApiJson {
   public static final int MAX_NESTING_DEPTH = 16;
   static final int MAX_INPUT_TOKEN_COUNT = 750_000;
 
-  /** Accepts unknown fields and enum values, so that a client can read the responses of a newer server. */
+  /**
+   * Accepts unknown fields and enum values, so that a client can read the responses of a newer
+   * server.
+   */
   public static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -61,7 +64,10 @@ public final class ApiJson {
     return INPUT_FACTORY.createParser(ObjectReadContext.empty(), json);
   }
 
-  /** Returns a reader of users' input, which rejects unknown enum values, and unknown and repeated fields. */
+  /**
+   * Returns a reader of users' input, which rejects unknown enum values, and unknown and repeated
+   * fields.
+   */
   public static ObjectReader createStrictReader(Class<?> type) {
     return MAPPER
         .readerFor(type)

@@ -18,8 +18,8 @@ public final class MissingSecrets {
   public static List<String> listWarnings(ClusterState state, JobSpec spec) {
     String namespace = Namespaces.getNamespace(spec.getName());
     return listSecretNames(spec.getTask()).stream()
-        .filter(name ->
-            state.getSecrets().findSecret(Namespaces.qualifyName(namespace, name)) == null)
+        .filter(
+            name -> state.getSecrets().findSecret(Namespaces.qualifyName(namespace, name)) == null)
         .map("secret %s does not exist, so tasks would fail to start"::formatted)
         .toList();
   }

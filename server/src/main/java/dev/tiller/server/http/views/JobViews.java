@@ -91,7 +91,9 @@ public final class JobViews {
         spec.getPriority(),
         getSlotCount(job),
         tasks,
-        job.record().hasRollout() && !job.record().getStopped() ? renderRollout(state, job, visibility) : null,
+        job.record().hasRollout() && !job.record().getStopped()
+            ? renderRollout(state, job, visibility)
+            : null,
         emptyToNull(Templates.explainBlock(job.record())),
         emptyToNull(job.record().getQuarantineReason()),
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
@@ -207,7 +209,8 @@ public final class JobViews {
             : WaitReasons.explainMove(state, job));
   }
 
-  private static RolloutProgress renderRollout(ClusterState state, JobState job, Visibility visibility) {
+  private static RolloutProgress renderRollout(
+      ClusterState state, JobState job, Visibility visibility) {
     long revision = job.getCurrentVersion().getRevision();
     int updatedCount = 0;
     int healthyCount = 0;
