@@ -101,6 +101,13 @@ END
   umoci config --image "layers:$image" "${options[@]}"
   skopeo copy --quiet "${copy_options[@]}" --dest-tls-verify=false --digestfile "$image.digest" \
     "oci:layers:$image" "docker://$registry/test/$image:latest"
+  if [[ $image == docker-layer-type ]]; then
+    skopeo inspect --raw "oci:layers:$image" |
+      sed 's/vnd.oci.image.layer.v1.tar+gzip/vnd.docker.image.rootfs.diff.tar.gzip/g' >manifest.json
+    curl --silent --show-error --fail --user tester:secret --upload-file manifest.json \
+      --header 'Content-Type: application/vnd.oci.image.manifest.v1+json' "$registry/v2/test/$image/manifests/latest"
+    printf sha256:%.64s "$(sha256sum manifest.json)" >"$image.digest"
+  fi
 done
 echo ready
 read -r _ || true
