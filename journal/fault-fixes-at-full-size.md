@@ -64,6 +64,6 @@ In the second they reached that limit after the wave, with one server excluded a
 ## Open
 
 - **N891.** After the leader's power loss the slowest start takes 3.1 s, as on the base, although the failover takes 0.3 s. The ten slowest were changes of one job, which waited for their acknowledgements; the run had 112 responses of 429.
-  So N700's fix does not explain these stalls. Not traced, and there is no test.
+  So N700's fix does not explain these stalls. It has since been [traced and partly fixed](bug-N891-burst-of-one-job-waits-many-turns.md).
 - The 24 stopped tasks were those of one worker. [N890](bug-N890-probes-of-whole-datacenters.md) may have caused that; one clean run since does not show it.
 - After the replayer had ended and its workers were gone, the leader changed two or three times in both runs of the new `large-fleet`. I was then copying logs from the servers, and once training a build on them. Not traced.

@@ -107,6 +107,13 @@ public final class FairQueue<T> {
     final SequencedMap<Object, Subject<T>> subjectsByKey = new LinkedHashMap<>();
     @Nullable Subject<T> lastServed;
 
+    void startTurn(Subject<T> subject) {
+      subjectsByKey.putFirst(subject.key, subject);
+      if (subject.equals(lastServed)) {
+        lastServed = null;
+      }
+    }
+
     /** Returns the first item of the first subject, in turn, for which that item is eligible. */
     @Nullable Entry<T> selectEntry(
         long maxTurnCost, boolean acceptsBulk, Predicate<? super T> isEligible) {
@@ -173,6 +180,13 @@ public final class FairQueue<T> {
     Subject<T> owner = Objects.requireNonNull(entry.subject);
     owner.unlinkEntry(entry);
     owner.linkFirstEntry(entry);
+    return entry;
+  }
+
+  /** Like {@link #addItem}, but ahead of all the other items of {@code flow}. */
+  public Entry<T> addNextItem(Flow flow, Object subject, T item) {
+    Entry<T> entry = addFirstItem(flow, subject, item);
+    entry.member.value.startTurn(Objects.requireNonNull(entry.subject));
     return entry;
   }
 

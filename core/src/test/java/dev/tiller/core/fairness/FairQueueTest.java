@@ -129,6 +129,22 @@ class FairQueueTest {
   }
 
   @Test
+  void nextItemPrecedesTheOthersOfItsFlowOnce() {
+    var turns = new FairQueue<String>(_ -> 1, MAX_DEBT);
+    turns.addItem(FIRST, "a", "a1");
+    turns.addItem(FIRST, "a", "a2");
+    turns.addItem(FIRST, "b", "b1");
+    List<String> served = new ArrayList<>(List.of(turns.pollEntry().getItem()));
+
+    turns.addNextItem(FIRST, "a", "next");
+    while (!turns.isEmpty()) {
+      served.add(turns.pollEntry().getItem());
+    }
+
+    assertThat(served).containsExactly("a1", "next", "b1", "a2");
+  }
+
+  @Test
   void flowThatWasIdleGoesFirstUntilItHasSpentItsCredit() {
     var saving = new FairQueue<Flow>(_ -> 1, MAX_DEBT, 100, 0);
     List<Flow> served = new ArrayList<>();

@@ -35,7 +35,7 @@ public final class CommandQueue {
   static final int MAX_SIZE = 16_384;
 
   /** One pass over a job serves all the changes of its turn. */
-  private static final int COMMANDS_PER_JOB_TURN = 16;
+  static final int COMMANDS_PER_JOB_TURN = 16;
 
   private static final int MAX_CYCLE_LENGTH = 64;
 

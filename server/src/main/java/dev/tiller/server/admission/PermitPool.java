@@ -153,6 +153,12 @@ public final class PermitPool {
    */
   public CompletableFuture<Permit> acquirePermit(
       Flow flow, Object subject, long units, long timeoutNanos) {
+    return acquirePermit(flow, subject, units, timeoutNanos, /* continuesTurn= */ false);
+  }
+
+  /** If {@code continuesTurn} is true, the request precedes the other waiters of {@code flow}. */
+  CompletableFuture<Permit> acquirePermit(
+      Flow flow, Object subject, long units, long timeoutNanos, boolean continuesTurn) {
     long nowNanos = context.clock().getAsLong();
     Waiter waiter;
     FairQueue.Entry<Waiter> excess = null;
@@ -161,10 +167,13 @@ public final class PermitPool {
         return CompletableFuture.completedFuture(createPermit(flow, units, nowNanos, 0));
       }
       waiter = new Waiter(++lastWaiterId, units, nowNanos, nowNanos + timeoutNanos);
-      waiter.entry =
-          gate.servesNewestFirst()
-              ? queue.addFirstItem(flow, subject, waiter)
-              : queue.addItem(flow, subject, waiter);
+      if (continuesTurn) {
+        waiter.entry = queue.addNextItem(flow, subject, waiter);
+      } else if (gate.servesNewestFirst()) {
+        waiter.entry = queue.addFirstItem(flow, subject, waiter);
+      } else {
+        waiter.entry = queue.addItem(flow, subject, waiter);
+      }
       waitersByDeadline.add(waiter);
       if (queue.size() > MAX_WAITER_COUNT) {
         excess = Objects.requireNonNull(queue.pollExcessEntry());

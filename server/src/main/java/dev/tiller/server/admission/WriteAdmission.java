@@ -21,7 +21,8 @@ import java.util.function.Supplier;
  *
  * <p>A successor gets one of the ordinary permits only after its predecessor has one here, or is
  * decided. Any other successor takes from a pool of its own, for which nothing waits. So no
- * successor holds a permit that its predecessor needs, on any server. Thread-safe.
+ * successor holds a permit that its predecessor needs, on any server. Successors that have waited
+ * with their predecessor get their permits in its turn. Thread-safe.
  */
 public final class WriteAdmission {
   /** One flow of weight 1 can hold 512. */
@@ -30,13 +31,22 @@ public final class WriteAdmission {
   /** A command takes one unit, and another for each of these. */
   static final int BYTES_PER_UNIT = 4096;
 
+  /**
+   * @param forwarded completes once the command is forwarded
+   * @param turnIndex the number of its predecessors that get their permits in the same turn
+   */
+  private record Admission(CompletableFuture<?> forwarded, int turnIndex) {
+    int getSuccessorTurnIndex() {
+      return forwarded.isDone() ? 0 : (turnIndex + 1) % CommandQueue.COMMANDS_PER_JOB_TURN;
+    }
+  }
+
   private final ShareContext context;
   private final PermitPool permits;
   private final PermitPool earlySuccessorPermits;
 
-  /** The commands that hold or await an ordinary permit. A value completes once it is forwarded. */
-  private final Map<IdempotencyKey, CompletableFuture<?>> admissionsByKey =
-      new ConcurrentHashMap<>();
+  /** The commands that hold or await an ordinary permit. */
+  private final Map<IdempotencyKey, Admission> admissionsByKey = new ConcurrentHashMap<>();
 
   public WriteAdmission(ShareContext context) {
     this.context = context;
@@ -58,7 +68,7 @@ public final class WriteAdmission {
       ClusterState state, Command command, Supplier<CompletableFuture<CommandResult>> forward) {
     Flow flow = Commands.getFlow(state, command);
     int units = 1 + command.getSerializedSize() / BYTES_PER_UNIT;
-    CompletableFuture<?> predecessor = completedFuture(true);
+    var predecessor = new Admission(completedFuture(true), 0);
     if (CommandConditions.awaitsPredecessor(state, command)) {
       predecessor = admissionsByKey.get(command.getPredecessorKey());
       if (predecessor == null) {
@@ -67,21 +77,25 @@ public final class WriteAdmission {
                 _ -> forwardCommand(earlySuccessorPermits.takePermit(flow, units), forward));
       }
     }
+    int turnIndex = predecessor.getSuccessorTurnIndex();
     long deadlineNanos = context.clock().getAsLong() + Timeouts.WRITE_PERMIT_NANOS;
     CompletableFuture<CompletableFuture<CommandResult>> forwarded =
         predecessor
+            .forwarded()
             .thenCompose(_ ->
                 permits.acquirePermit(
                     flow,
                     Commands.getJobName(command),
                     units,
-                    deadlineNanos - context.clock().getAsLong()))
+                    deadlineNanos - context.clock().getAsLong(),
+                    /* continuesTurn= */ turnIndex > 0))
             .thenApply(permit -> forwardCommand(permit, forward));
     IdempotencyKey key = command.getIdempotencyKey();
-    admissionsByKey.put(key, forwarded);
+    var admission = new Admission(forwarded, turnIndex);
+    admissionsByKey.put(key, admission);
     return forwarded
         .thenCompose(result -> result)
-        .whenComplete((_, _) -> admissionsByKey.remove(key, forwarded));
+        .whenComplete((_, _) -> admissionsByKey.remove(key, admission));
   }
 
   public void expireWaiters() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class WriteAdmissionTest {
   private static final int FLOW_LIMIT = WriteAdmission.CAPACITY_UNITS * 2 / 3;
   private static final long FIRST_KEY = 100_000;
+  private static final long OTHER_KEY = 200_000;
 
   private long nowNanos;
   private final WriteAdmission admission =
@@ -69,6 +70,34 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void waitingSuccessorsGetTheirPermitsInTheTurnOfTheirPredecessor() {
+    submitFlood(FLOW_LIMIT, 0);
+    submitOrderedCommands(10);
+    var _ = submitCommand(createCommand("flood", "another-job", OTHER_KEY));
+
+    assertThat(countGrantsBefore(OTHER_KEY)).isEqualTo(10);
+  }
+
+  @Test
+  void turnOfAJobEndsAfter16Commands() {
+    submitFlood(FLOW_LIMIT, 0);
+    submitOrderedCommands(5000);
+    var _ = submitCommand(createCommand("flood", "another-job", OTHER_KEY));
+
+    assertThat(countGrantsBefore(OTHER_KEY)).isEqualTo(16);
+  }
+
+  @Test
+  void successorOfAForwardedCommandWaitsForANewTurn() {
+    submitOrderedCommands(1);
+    submitFlood(FLOW_LIMIT - 1, 0);
+    var _ = submitCommand(createCommand("flood", "another-job", OTHER_KEY));
+    var _ = submitCommand(createSuccessor(FIRST_KEY + 1));
+
+    assertThat(countGrantsBefore(OTHER_KEY)).isZero();
+  }
+
+  @Test
   void successorsAreRefusedTogetherWithTheirPredecessor() {
     submitFlood(FLOW_LIMIT, 0);
     var last = submitCommand(createCommand("flood", "job", FIRST_KEY));
@@ -90,6 +119,23 @@ class WriteAdmissionTest {
     for (int key = 0; key < commandCount; key++) {
       var _ = submitCommand(createCommand("flood", key + "x".repeat(paddingBytes), key));
     }
+  }
+
+  private void submitOrderedCommands(int commandCount) {
+    var _ = submitCommand(createCommand("flood", "job", FIRST_KEY));
+    for (long key = FIRST_KEY + 1; key < FIRST_KEY + commandCount; key++) {
+      var _ = submitCommand(createSuccessor(key));
+    }
+  }
+
+  /** Releases one permit at a time, and counts the commands that get one before {@code key}. */
+  private int countGrantsBefore(long key) {
+    int releaseCount = 0;
+    while (!forwardedByKey.containsKey(key)) {
+      completeOldestCommand();
+      releaseCount++;
+    }
+    return releaseCount - 1;
   }
 
   private void completeOldestCommand() {
