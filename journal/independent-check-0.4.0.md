@@ -26,6 +26,24 @@ It found one regression, [N920](bug-N920-stall-timeout-after-a-pause.md), and no
 
 The extended checker accepts the first two. It reports nothing in the two records of 240 s, and still detects all 28 doctored histories.
 
+## The scripts of earlier bugs
+
+After the move of packages, a second model that wrote none of the changes ran the 196 real-process scripts of earlier bugs on `e3f1cfa7`, once each.
+It ran 6 to 12 at a time, at a load average of 20 to 100 on 32 cores. **189 hold, 4 do not, and 3 need programs of 0.1.0. None shows a regression.**
+The 189 include N90, N700 to N702 and N710 to N714, the scripts of bugs that were open in 0.3.0.
+
+| Script | Result | Explanation |
+|---|---|---|
+| K12 | Fails: a change of `env` gets 503 while the registry is down | Deliberate: a tag that cannot be resolved now refuses the change, and the error names `--keep-digests`. Its other three actions succeed. A copy that sends `keep_digests=true` holds |
+| S24 | Fails: a rebalance with a surge is blocked, and moves nothing | A known issue. It fails with the same result on 0.3.0 |
+| W1 | Does not reach its trigger: 64 tasks do not become healthy with a limit of 256 descriptors | The same on 0.3.0 |
+| C4 | Does not reach its trigger: `task exec` times out in its preceding read | The same on 0.3.0 |
+| O12, O17 | Not run as written | They need workers of 0.1.0, which are now refused. Both hold with workers of 0.3.0 |
+| O8 | Not run as written | It needs a cluster of 0.1.0 above the state budget; 0.3.0 refuses to exceed the budget. It holds in its mode in which this version plays both parts |
+
+Later changes to write admission and the client's enums got a partial second pass on `d8370ae1`. When this was written, 112 of the 189 had run again, and all held:
+those of N90 and from N700, and nearly all on clients, histories and scheduling. The scripts on workers, hostile inputs and storage were not among them.
+
 ## The simulator
 
 | Experiment | Result |
