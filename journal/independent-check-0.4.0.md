@@ -83,3 +83,11 @@ In three trials a leader that dropped only the other gateways' batches stayed fo
 
 Not covered: separate machines, large fleets, the limit of exclusions under load, changes of the membership beyond the random replacement of a server,
 and slow disks during an upgrade. The Java client's retries ran only in N700's script and the upgrade, and were not read.
+
+## A test that failed beside these scripts
+
+`StartBurstTest` failed in one run of the suite: task 187 of 400 had no report for 45 s. That looked like a hung start, and the supervisor's code had just changed.
+But the test pins its supervisor to the first CPU, and N90's script was filling that CPU with busy loops for the whole 65 s of the test.
+
+Sixteen runs with up to three busy loops on that CPU passed. Those loops shared one scheduling group. With 80 in groups of their own, as the script starts them, the same failure appeared, at task 152:
+the supervisor left seven lease extensions unanswered and was ended, which is what P3 requires. The failed run's own logs were gone, so the cause is inferred from the overlap and this reproduction. Nothing was changed.

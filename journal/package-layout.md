@@ -23,3 +23,5 @@ The packages below `core.jobs`, `core.placement`, `core.state` and `worker.super
 A sealed interface cannot span packages without a module, so `PlacementStep` and `QueuedPlan` are in `reservation` with its other implementations.
 
 **Not done.** "Hold" still names four things. The ledger of reservations and explicit rollouts replace two of them, so they are renamed then.
+
+**Checks.** After the move, all 82 safeguard patches were caught, `bin/check-systemd` passed with AppArmor enforced, and `bin/check-upgrade` from 0.3.0 at scale 0.05 lost no write and stopped no task.
