@@ -67,3 +67,18 @@ In the second they reached that limit after the wave, with one server excluded a
   So N700's fix does not explain these stalls. It has since been [traced and partly fixed](bug-N891-burst-of-one-job-waits-many-turns.md).
 - The 24 stopped tasks were those of one worker. [N890](bug-N890-probes-of-whole-datacenters.md) may have caused that; one clean run since does not show it.
 - After the replayer had ended and its workers were gone, the leader changed two or three times in both runs of the new `large-fleet`. I was then copying logs from the servers, and once training a build on them. Not traced.
+
+## One machine, three alternate runs
+
+`mixed-wave` at full size on an otherwise idle virtual machine of 32 cores: the base against `0cffca06`, which has the fixes and the moved packages. No run had a violation, a stopped healthy task or an election.
+
+| Run | Version | Start: p50, p99, max | Changes/s | CPU-seconds per 1,000 placements | Seconds for which the vCPUs waited for the host |
+|---|---|---|---|---|---|
+| 1 | Base | 8,137, 28,457, 32,221 | 1,364 | 2.31 | 2,321 |
+| 2 | New | 49, 450, 1,215 | 2,000 | 1.83 | 995 |
+| 3 | Base | 14, 143, 333 | 1,999 | 1.80 | 363 |
+| 4 | New | 8, 43, 134 | 2,000 | 1.74 | 28 |
+| 5 | Base | 11, 58, 156 | 2,000 | 1.88 | 27 |
+| 6 | New | 9, 54, 227 | 2,000 | 1.86 | 18 |
+
+Latency follows the host's contention, which fell with every run. The last three runs had equal conditions, and show no cost of the fixes and no gain.
