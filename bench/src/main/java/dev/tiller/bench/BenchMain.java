@@ -8,6 +8,7 @@ import dev.tiller.bench.fleet.FleetCommand;
 import dev.tiller.bench.history.ExternalFault;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.RecordsWriter;
+import dev.tiller.bench.loop.LoopCommand;
 import dev.tiller.bench.replay.BenchmarkRun;
 import dev.tiller.bench.replay.PrivateNetwork;
 import dev.tiller.bench.replay.ReplayOptions;
@@ -40,7 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "tiller-bench",
     description = "Measures a Tiller cluster under load and faults, and checks its guarantees.",
-    subcommands = {FleetCommand.class, SearchCommand.class},
+    subcommands = {FleetCommand.class, LoopCommand.class, SearchCommand.class},
     exitCodeListHeading = "Exit status:%n",
     exitCodeList = {"0:no violation", "1:a guarantee was violated", "2:the run could not be made"})
 public final class BenchMain {
