@@ -8,6 +8,7 @@ import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.protocol.tls.FileSync;
 import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.transport.ServerAddresses;
+import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.RaftOptions;
 import dev.tiller.server.admin.IncarnationFile;
@@ -22,6 +23,7 @@ import dev.tiller.server.http.limits.RequestLimits;
 import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapSizer;
+import dev.tiller.server.jvm.IoThreads;
 import dev.tiller.server.jvm.LibraryPreloader;
 import dev.tiller.server.jvm.ParallelListMapper;
 import dev.tiller.server.jvm.PeriodicTasks;
@@ -55,6 +57,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -135,12 +138,13 @@ public final class TillerServer implements AutoCloseable {
           component,
           new ComponentThread(name, (_, error) -> handleFailure(name + " thread", error)));
     }
-    var environment = new Environment();
+    var workerTransport =
+        new Transport("worker", IoThreads.getThreadCount(), hooks.getLinkFilter());
+    var environment = new Environment(workerTransport);
     Member self = config.getSelf();
     node = new ServerNode(self.getId(), environment, new SecureRandom().nextLong());
     network =
-        new ServerNetwork(
-            self, node, environment, credentials.getTlsContext(), hooks.getLinkFilter());
+        new ServerNetwork(self, node, environment, credentials.getTlsContext(), workerTransport);
     LocalDisk disk = IncarnationFile.openDisk(config, hooks.getMarkDirectory());
     disk.allowMarkInProcess();
     logRunner =
@@ -371,6 +375,17 @@ public final class TillerServer implements AutoCloseable {
     private final CompletableFuture<ThreadTimesReader> timesReader =
         CompletableFuture.supplyAsync(ThreadTimesReader::new, getExecutor(Component.BACKGROUND));
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
+    private final Transport workerTransport;
+
+    Environment(Transport workerTransport) {
+      this.workerTransport = workerTransport;
+    }
+
+    /** Each shard runs on the event loop of its connections, so no message changes threads. */
+    @Override
+    public List<Executor> getGatewayShardExecutors() {
+      return workerTransport.listExecutors(error -> handleFailure("gateway shard", error));
+    }
 
     @Override
     public int getMaxLeaseMillis() {

@@ -14,6 +14,7 @@ import dev.tiller.server.log.storage.IncompatibleDataException;
 import dev.tiller.server.network.WorkerConnectionLimit;
 import dev.tiller.server.node.ServerNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +137,14 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   @Override
   public Executor getExecutor(Component component) {
     return threads.get(component);
+  }
+
+  /**
+   * Servers have from one to three shards, which a fault of the gateway's thread stops together.
+   */
+  @Override
+  public List<Executor> getGatewayShardExecutors() {
+    return Collections.nCopies(1 + server.id % 3, threads.get(Component.GATEWAY));
   }
 
   @Override

@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ChannelAdapter extends ChannelInboundHandlerAdapter {
   private static final int ANONYMOUS_LIFETIME_SECONDS = 30;
 
-  private final EventLoopGroup dataLoops;
+  private final Function<Identity, EventLoop> dataLoopByPeer;
   private final Limits limits;
   private final ConnectionHandler.Factory factory;
   private final CompletableFuture<Connection> result = new CompletableFuture<>();
@@ -44,8 +45,11 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
 
   private @Nullable Connection connection;
 
-  ChannelAdapter(EventLoopGroup dataLoops, Limits limits, ConnectionHandler.Factory factory) {
-    this.dataLoops = dataLoops;
+  ChannelAdapter(
+      Function<Identity, EventLoop> dataLoopByPeer,
+      Limits limits,
+      ConnectionHandler.Factory factory) {
+    this.dataLoopByPeer = dataLoopByPeer;
     this.limits = limits;
     this.factory = factory;
   }
@@ -139,7 +143,8 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
       return;
     }
     var _ =
-        dataLoops
+        dataLoopByPeer
+            .apply(peer)
             .register(channel)
             .addListener(registration -> {
               if (!registration.isSuccess()) {

@@ -1,5 +1,6 @@
 package dev.tiller.protocol.transport;
 
+import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -8,8 +9,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -17,14 +22,19 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +56,11 @@ public final class Transport implements AutoCloseable {
   /** Without it, retransmission backoff keeps a connection silent long after a partition ends. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
 
+  /** A loop whose tasks keep arriving polls its sockets this often. Netty's default is 1 s. */
+  private static final int TASK_QUANTUM_MILLIS = 10;
+
   private final EventLoopGroup dataLoops;
+  private final List<EventLoop> dataLoopsByIndex = new ArrayList<>();
   private final EventLoopGroup handshakeLoops;
   private final LinkFilter linkFilter;
   private final HostResolvers resolvers = new HostResolvers(InetAddress::getByName);
@@ -66,6 +80,45 @@ public final class Transport implements AutoCloseable {
     this.dataLoops = createLoops(name + "-io", threadCount);
     this.handshakeLoops = createLoops(name + "-handshake", threadCount);
     this.linkFilter = linkFilter;
+    dataLoops.forEach(loop -> dataLoopsByIndex.add((EventLoop) loop));
+  }
+
+  /** Returns which of {@code loopCount} event loops has the connections from {@code workerName}. */
+  public static int getLoopIndex(String workerName, int loopCount) {
+    // The high bits of the product depend on every character.
+    long hash = Integer.toUnsignedLong(workerName.hashCode() * 0x9E3779B9);
+    return (int) ((hash * loopCount) >>> Integer.SIZE);
+  }
+
+  /**
+   * Returns the data event loops, in the order of {@link #getLoopIndex}. They pass what a task
+   * throws to {@code failureHandler}, and discard tasks after {@link #close}.
+   */
+  public List<Executor> listExecutors(Consumer<Throwable> failureHandler) {
+    return dataLoopsByIndex.stream()
+        .<Executor>map(loop -> task -> executeTask(loop, task, failureHandler))
+        .toList();
+  }
+
+  private static void executeTask(
+      EventLoop loop, Runnable task, Consumer<Throwable> failureHandler) {
+    try {
+      loop.execute(() -> {
+        try {
+          task.run();
+        } catch (RuntimeException | Error e) {
+          failureHandler.accept(e);
+        }
+      });
+    } catch (RejectedExecutionException e) {
+      logger.debug("discarded a task of a closed transport");
+    }
+  }
+
+  private EventLoop selectDataLoop(Identity peer) {
+    return peer instanceof Identity.Worker worker
+        ? dataLoopsByIndex.get(getLoopIndex(worker.name(), dataLoopsByIndex.size()))
+        : dataLoops.next();
   }
 
   /**
@@ -105,7 +158,8 @@ public final class Transport implements AutoCloseable {
                       var _ = channel.close();
                       return;
                     }
-                    var adapter = new ChannelAdapter(dataLoops, limits, factory);
+                    var adapter =
+                        new ChannelAdapter(Transport.this::selectDataLoop, limits, factory);
                     configureChannel(channel, tls, tls.getServerContext(), adapter);
                     var _ =
                         adapter.getResult().whenComplete((_, error) -> logRefusal(channel, error));
@@ -132,7 +186,7 @@ public final class Transport implements AutoCloseable {
    */
   public CompletableFuture<Connection> openConnection(
       String host, int port, TlsContext tls, Limits limits, ConnectionHandler.Factory factory) {
-    var adapter = new ChannelAdapter(dataLoops, limits, factory);
+    var adapter = new ChannelAdapter(this::selectDataLoop, limits, factory);
     ChannelFuture connecting =
         new Bootstrap()
             .group(handshakeLoops)
@@ -207,6 +261,18 @@ public final class Transport implements AutoCloseable {
 
   private static EventLoopGroup createLoops(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory factory, Object... arguments) {
+        return new SingleThreadIoEventLoop(
+            this,
+            executor,
+            factory,
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+      }
+    };
   }
 }

@@ -6,6 +6,7 @@ import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /** The clocks, threads and network on which a {@link ServerNode} runs. Thread-safe. */
@@ -16,6 +17,7 @@ public interface ServerEnvironment {
   enum Component {
     /** Apply, the controller and the peer protocol. */
     REPLICA,
+    /** Wakes the shards of the gateway that a new state concerns. */
     GATEWAY,
     /** Evaluations that are cheap. */
     PLANNER,
@@ -63,6 +65,9 @@ public interface ServerEnvironment {
 
   /** An exception that escapes a task is a local failure: the server must exit. */
   Executor getExecutor(Component component);
+
+  /** Returns one executor for each shard of the gateway, each like those of the components. */
+  List<Executor> getGatewayShardExecutors();
 
   /** Never blocks, and may drop the message. */
   void sendToPeer(int serverId, PeerMessage message);

@@ -34,9 +34,13 @@ import java.util.function.Supplier;
  * once, so memory is bounded by the number of workers and tasks.
  */
 final class BatchSender {
+  /** Of a server. With several shards, each may have half as many. */
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
-  /** Applies instead behind a full batch, when waiting would not make the next one larger. */
+  /**
+   * Applies instead behind a full batch, when waiting would not make the next one larger. The
+   * shards divide it.
+   */
   private static final int MAX_FULL_BATCHES_IN_FLIGHT = 16;
 
   /**
@@ -57,7 +61,9 @@ final class BatchSender {
   /** A change of status rewrites the worker's attributes, and a batch must fit in one entry. */
   private static final int ATTRIBUTE_BYTES_PER_WEIGHT = 1024;
 
-  /** A renewal alone waits this long for company, so that an idle cluster writes few entries. */
+  /**
+   * A renewal alone waits up to this long for others, so that an idle cluster writes few entries.
+   */
   private static final long RENEWAL_DELAY_NANOS = 150_000_000;
 
   /** Reports that are held for longer wait for their session's next renewal or report. */
@@ -72,6 +78,8 @@ final class BatchSender {
   }
 
   private final int serverId;
+  private final int maxInFlightCount;
+  private final int maxFullInFlightCount;
   private final GatewayHost host;
   private final Executor executor;
   private final Supplier<ClusterState> stateSupplier;
@@ -91,11 +99,15 @@ final class BatchSender {
 
   BatchSender(
       int serverId,
+      int shardCount,
       GatewayHost host,
       Executor executor,
       Supplier<ClusterState> stateSupplier,
       Listener listener) {
     this.serverId = serverId;
+    this.maxInFlightCount = MAX_BATCHES_IN_FLIGHT / Math.min(shardCount, 2);
+    this.maxFullInFlightCount =
+        Math.max(MAX_FULL_BATCHES_IN_FLIGHT / shardCount, 3 * maxInFlightCount);
     this.host = host;
     this.executor = executor;
     this.stateSupplier = stateSupplier;
@@ -123,6 +135,10 @@ final class BatchSender {
     scheduleFlush();
   }
 
+  boolean hasHeldReports() {
+    return !heldNanosBySession.isEmpty();
+  }
+
   /** Queues the held reports that {@code state} has caught up with. */
   void releaseReports(ClusterState state) {
     if (heldNanosBySession.isEmpty()) {
@@ -146,21 +162,23 @@ final class BatchSender {
   }
 
   void handleTimers(long nowNanos) {
-    if (!renewalQueue.isEmpty() && nowNanos - flushedNanos >= RENEWAL_DELAY_NANOS) {
+    // All shards flush in the same tick, so that their batches can share an entry.
+    if (!renewalQueue.isEmpty()
+        && Math.floorDiv(nowNanos, RENEWAL_DELAY_NANOS)
+            != Math.floorDiv(flushedNanos, RENEWAL_DELAY_NANOS)) {
       urgent = true;
       flush();
     }
     if (!renewalQueue.isEmpty()
         && nowNanos - flushedNanos >= STALLED_FLUSH_INTERVAL_NANOS
-        && inFlightCount < MAX_FULL_BATCHES_IN_FLIGHT) {
+        && inFlightCount < maxFullInFlightCount) {
       flushedNanos = nowNanos;
       sendBatch(stateSupplier.get());
     }
   }
 
   private void flush() {
-    while (urgent
-        && inFlightCount < (lastBatchFull ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT)) {
+    while (urgent && inFlightCount < (lastBatchFull ? maxFullInFlightCount : maxInFlightCount)) {
       flushedNanos = host.readNanos();
       sendBatch(stateSupplier.get());
       urgent = !renewalQueue.isEmpty() || !probeResults.isEmpty() || !reportQueue.isEmpty();

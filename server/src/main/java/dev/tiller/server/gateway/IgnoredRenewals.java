@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * Measures for how long the leader has been confirming batches without applying their renewals.
- * {@link #getUngrantedNanos} and {@link #clear} are thread-safe.
+ * Thread-safe.
  */
 final class IgnoredRenewals {
   /** Workers leave a gateway that grants nothing, so their silence does not clear the leader. */
@@ -25,7 +25,7 @@ final class IgnoredRenewals {
   private volatile boolean ignoring;
   private volatile long firstIgnoredNanos;
   private long lastIgnoredNanos;
-  private boolean grantedSinceIgnored;
+  private volatile boolean grantedSinceIgnored;
 
   long getUngrantedNanos(long nowNanos) {
     return ignoring ? nowNanos - firstIgnoredNanos : 0;
@@ -44,7 +44,7 @@ final class IgnoredRenewals {
    * Counts against the leader unless a majority of the voters has declined this worker as leaders.
    * One of those is healthy, so another election would not help.
    */
-  void recordDeclinedRenewal(ClusterState state, int workerId, long nowNanos) {
+  synchronized void recordDeclinedRenewal(ClusterState state, int workerId, long nowNanos) {
     long renewalSequence = state.getRenewalSequence(workerId);
     Declines declines = declinesByWorkerId.get(workerId);
     if (declines == null || declines.renewalSequence() != renewalSequence) {
@@ -58,7 +58,7 @@ final class IgnoredRenewals {
     }
   }
 
-  void recordIgnoredRenewal(long nowNanos) {
+  synchronized void recordIgnoredRenewal(long nowNanos) {
     lastIgnoredNanos = nowNanos;
     grantedSinceIgnored = false;
     if (!ignoring) {
@@ -67,7 +67,7 @@ final class IgnoredRenewals {
     }
   }
 
-  void handleTimers(long nowNanos) {
+  synchronized void handleTimers(long nowNanos) {
     long memoryNanos = grantedSinceIgnored ? GRANTED_MEMORY_NANOS : SILENT_MEMORY_NANOS;
     if (ignoring && nowNanos - lastIgnoredNanos > memoryNanos) {
       ignoring = false;

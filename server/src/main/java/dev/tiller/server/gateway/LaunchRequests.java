@@ -21,6 +21,10 @@ final class LaunchRequests {
     heldRequests.remove(session);
   }
 
+  boolean hasHeldRequests() {
+    return !heldRequests.isEmpty();
+  }
+
   void answerRequests(ClusterState state) {
     if (!heldRequests.isEmpty()) {
       heldRequests.entrySet().removeIf(held -> tryAnswer(held.getKey(), held.getValue(), state));

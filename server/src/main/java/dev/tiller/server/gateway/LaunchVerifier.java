@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * Verifies the job of a launch against its checksum, once for each state. The worker verifies the
- * chunks of content. Confined to the gateway's thread.
+ * chunks of content. Confined to one shard's thread.
  */
 final class LaunchVerifier {
   private Map<String, Boolean> resultsByJobName = new HashMap<>();

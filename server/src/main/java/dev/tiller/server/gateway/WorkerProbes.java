@@ -63,6 +63,7 @@ final class WorkerProbes {
   /** {@code sequence} is that of the state that caused the probe. */
   private record SentProbe(long sequence, long sentNanos) {}
 
+  private final int minDomainProbeCount;
   private final GatewayHost host;
   private final BatchSender batches;
   private final TokenBucket launchProbePacer;
@@ -77,11 +78,13 @@ final class WorkerProbes {
   private long domainPeriodStartNanos;
   private int domainProbeCount;
 
-  WorkerProbes(GatewayHost host, BatchSender batches) {
+  WorkerProbes(int shardCount, GatewayHost host, BatchSender batches) {
+    this.minDomainProbeCount = MIN_DOMAIN_PROBES_PER_PERIOD / shardCount;
     this.host = host;
     this.batches = batches;
     this.checkedNanos = host.readNanos();
-    this.launchProbePacer = new TokenBucket(LAUNCH_PROBES_PER_SECOND, checkedNanos);
+    this.launchProbePacer =
+        new TokenBucket(Math.ceilDiv(LAUNCH_PROBES_PER_SECOND, shardCount), checkedNanos);
   }
 
   /** Call it for each changed worker, after {@code session} has sent its assignment. */
@@ -145,7 +148,7 @@ final class WorkerProbes {
       domainProbeCount = 0;
     }
     if (domainProbeCount
-        >= Math.max(MIN_DOMAIN_PROBES_PER_PERIOD, DOMAIN_PROBES_PER_SESSION * sessions.size())) {
+        >= Math.max(minDomainProbeCount, DOMAIN_PROBES_PER_SESSION * sessions.size())) {
       return;
     }
     Predicate<WorkerState> isSuspect = domains.pollSuspects(state, nowNanos);

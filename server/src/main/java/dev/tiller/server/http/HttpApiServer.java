@@ -26,6 +26,7 @@ import dev.tiller.server.http.routing.OpenApiDocument;
 import dev.tiller.server.http.routing.RequestResources;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.routing.Router;
+import dev.tiller.server.jvm.IoThreads;
 import dev.tiller.server.network.TaskLogSource;
 import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
@@ -64,8 +65,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpApiServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HttpApiServer.class);
 
-  private static final int THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+  private static final int THREAD_COUNT = IoThreads.getThreadCount();
   private static final int IDLE_TIMEOUT_SECONDS = 120;
   private static final int FIRST_SCRAPE_DELAY_MILLIS = 10_000;
   private static final int KEY_CHECK_INTERVAL_MILLIS = 250;

@@ -5,7 +5,6 @@ import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Limits;
-import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.context.ServerEnvironment;
@@ -16,20 +15,15 @@ import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 
 /** Connects a {@link ServerNode} to its peers and workers. Thread-safe. */
 public final class ServerNetwork implements LogRunner.MessageReceiver, AutoCloseable {
-  private static final int WORKER_THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
-
   /** Beyond it, peer messages are dropped, which the peer protocol tolerates. */
   private static final int MAX_PEER_BACKLOG_BYTES = 64 << 20;
 
   private final Member self;
   private final ServerNode node;
   private final TlsContext tls;
-  private final Executor gatewayExecutor;
   private final BacklogLimit peerBacklog;
 
   // Apart from the peers' event loop, so that no amount of worker traffic makes this server silent.
@@ -44,14 +38,13 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
       ServerNode node,
       ServerEnvironment environment,
       TlsContext tls,
-      LinkFilter linkFilter) {
+      Transport workerTransport) {
     this.self = self;
     this.node = node;
     this.tls = tls;
-    this.gatewayExecutor = environment.getExecutor(Component.GATEWAY);
     this.peerBacklog =
         new BacklogLimit(environment.getExecutor(Component.REPLICA), MAX_PEER_BACKLOG_BYTES);
-    this.workerTransport = new Transport("worker", WORKER_THREAD_COUNT, linkFilter);
+    this.workerTransport = workerTransport;
     this.connectionLimit = new WorkerConnectionLimit(environment.getMaxWorkerConnectionCount());
     this.logRelay = new TaskLogRelay(workerConnections, environment::sendToPeer, node::getStatus);
   }
@@ -64,7 +57,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
         Limits.WORKER,
         new WorkerListener(
             node,
-            gatewayExecutor,
+            node.getGateway()::getExecutor,
             new CertificateIssuer(authority, node),
             workerConnections,
             connectionLimit,

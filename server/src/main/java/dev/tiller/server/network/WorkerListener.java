@@ -19,12 +19,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Admits connections to the worker port, and passes each to the gateway under its proven name. */
 record WorkerListener(
     ServerNode node,
-    Executor gatewayExecutor,
+    Function<String, Executor> shardExecutorByWorkerName,
     CertificateIssuer issuer,
     WorkerConnections connections,
     WorkerConnectionLimit limit,
@@ -49,7 +50,7 @@ record WorkerListener(
       implements ConnectionHandler, WorkerConnection, InputConnection, LimitedConnection {
     private final Connection connection;
     private final WorkerAuthorization authorization;
-    private final BacklogLimit backlog = new BacklogLimit(gatewayExecutor, MAX_BACKLOG_BYTES);
+    private final BacklogLimit backlog;
 
     /** Set by the first authorized frame, so that a revoked key displaces no connection. */
     private boolean admitted;
@@ -61,6 +62,8 @@ record WorkerListener(
 
     WorkerHandler(String workerName, Connection connection) {
       this.connection = connection;
+      this.backlog =
+          new BacklogLimit(shardExecutorByWorkerName.apply(workerName), MAX_BACKLOG_BYTES);
       this.authorization =
           new WorkerAuthorization(
               workerName, Objects.requireNonNull(connection.getPeerCertificate()));

@@ -114,7 +114,12 @@ public final class ServerNode implements ReplicatedLog.Listener {
     peers = new PeerTable(serverId, health::getView);
     forwarder = new CommandForwarder(context, this::getLocalState);
     barriers = new ReadBarriers(context, forwarder);
-    gateway = new Gateway(serverId, environment.getExecutor(Component.GATEWAY), new Host());
+    gateway =
+        new Gateway(
+            serverId,
+            environment.getExecutor(Component.GATEWAY),
+            environment.getGatewayShardExecutors(),
+            new Host());
     startLatencies = new StartLatencies(environment.readWallMillis());
     revocations = new RevocationGuard(environment);
     revocationRelay = new RevocationRelay(context);

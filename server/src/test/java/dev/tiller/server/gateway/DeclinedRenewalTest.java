@@ -41,7 +41,7 @@ class DeclinedRenewalTest {
                 default -> true;
               });
 
-  private final Gateway gateway = new Gateway(1, tasks::add, host);
+  private final Gateway gateway = new Gateway(1, tasks::add, List.of(tasks::add, tasks::add), host);
 
   private void recordRenewal(long sequence) {
     Transaction.Builder transaction =

@@ -45,7 +45,7 @@ class GatewayTest implements GatewayHost {
   private final List<WorkerBatch> batches = new ArrayList<>();
   private final List<GatewayMessage> sentMessages = new ArrayList<>();
   private final Queue<BatchListener> batchesInFlight = new ArrayDeque<>();
-  private final Gateway gateway = new Gateway(1, tasks::add, this);
+  private final Gateway gateway = new Gateway(1, tasks::add, List.of(tasks::add), this);
   private ClusterState state = ClusterState.EMPTY;
   private long nowNanos;
   private int incidentCount;
@@ -75,7 +75,7 @@ class GatewayTest implements GatewayHost {
   /** The probes of a whole datacenter are answered at once. */
   @Test
   void renewalOvertakesABacklogOfProbeResults() {
-    var sender = new BatchSender(1, this, Runnable::run, () -> state, (_, _, _) -> {});
+    var sender = new BatchSender(1, 1, this, Runnable::run, () -> state, (_, _, _) -> {});
     Session session = null;
     for (int workerId = 0; workerId < 1000; workerId++) {
       Connection connection = connectWorker(workerId);

@@ -79,7 +79,13 @@ class WorkerListenerTest {
             serverTls,
             Limits.WORKER,
             new WorkerListener(
-                node, _ -> {}, null, connections, new WorkerConnectionLimit(1000), relay, null));
+                node,
+                _ -> _ -> {},
+                null,
+                connections,
+                new WorkerConnectionLimit(1000),
+                relay,
+                null));
   }
 
   @AfterEach
