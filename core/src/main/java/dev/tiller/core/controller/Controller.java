@@ -16,7 +16,7 @@ import dev.tiller.core.controller.commands.TokenSweep;
 import dev.tiller.core.controller.commands.VolumeCommands;
 import dev.tiller.core.controller.commands.VolumeReports;
 import dev.tiller.core.controller.commands.WorkerCommands;
-import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.controller.queue.Steps;
@@ -61,7 +61,7 @@ import java.util.random.RandomGenerator;
 public final class Controller {
   private final ProposedState proposed;
   private final WorkQueue work;
-  private final JobQueue queue;
+  private final SharedJobQueue queue;
   private final Steps steps;
   private final WorkRounds scheduler;
   private final PlacementQueue placements;
@@ -90,7 +90,7 @@ public final class Controller {
     this.proposed = proposed;
     this.steps = new Steps(proposed, listener);
     this.work = new WorkQueue(proposed, counters.shares);
-    this.queue = new JobQueue(proposed, work);
+    this.queue = new SharedJobQueue(proposed, work);
     this.scheduler = new WorkRounds(proposed, queue, work, steps, pool, counters);
     this.placements = scheduler.getPlacements();
     this.jobCommands = new JobCommands(proposed, queue);

@@ -2,7 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.controller.commands.JobCommands;
 import dev.tiller.core.controller.commands.NamespaceCommands;
-import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.controller.queue.WorkQueue;
@@ -101,7 +101,7 @@ public record JobPreview(
     proposed.setTime(0, wallMillis);
     var counters = new ControllerCounters(_ -> {});
     var work = new WorkQueue(proposed, counters.shares);
-    JobQueue queue = new JobQueue(proposed, work);
+    SharedJobQueue queue = new SharedJobQueue(proposed, work);
     InlinePlanners planners =
         new InlinePlanners(proposed, new Random(0)) {
           // Victims and other waiting jobs get no plan, or it would schedule the whole queue.

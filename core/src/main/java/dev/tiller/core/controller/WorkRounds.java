@@ -1,8 +1,8 @@
 package dev.tiller.core.controller;
 
 import dev.tiller.core.controller.queue.BulkWindow;
-import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
+import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.controller.queue.WorkQueue;
@@ -105,7 +105,7 @@ final class WorkRounds {
   }
 
   private final ProposedState proposed;
-  private final JobQueue queue;
+  private final SharedJobQueue queue;
   private final WorkQueue work;
   private final Steps steps;
   private final PlacementQueue placements;
@@ -125,7 +125,7 @@ final class WorkRounds {
 
   WorkRounds(
       ProposedState proposed,
-      JobQueue queue,
+      SharedJobQueue queue,
       WorkQueue work,
       Steps steps,
       PlannerPool pool,
@@ -265,7 +265,7 @@ final class WorkRounds {
     bulkWindow.setRecording(item.isBulk());
     if (item instanceof WorkQueue.Task task) {
       task.run();
-    } else if (item instanceof JobQueue.DirtyJob job) {
+    } else if (item instanceof SharedJobQueue.DirtyJob job) {
       queue.markClean(job.name());
       reconciler.reconcileJob(job.name());
     } else {

@@ -7,12 +7,14 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.apply.PendingHashes;
 import dev.tiller.core.state.apply.TransactionApplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's view: the state after everything that it has proposed, and the open entry. */
 public final class ProposedState {
@@ -65,6 +67,24 @@ public final class ProposedState {
   public ClusterState getState() {
     return state;
   }
+
+  /** Returns the id that precedes that of the next new task. */
+  public long getLastTaskId() {
+    return state.getLastTaskId();
+  }
+
+  /** Returns the worker with every task that the decisions so far have added or ended. */
+  public @Nullable WorkerState findWorkerWithTasks(int workerId) {
+    return state.findWorker(workerId);
+  }
+
+  /** Runs {@code action}, which changes the leader's memory that other jobs' steps also use. */
+  public void runShared(Runnable action) {
+    action.run();
+  }
+
+  /** Declares that the current step must not run beside the steps of other jobs. */
+  public void requireSerial() {}
 
   /** Returns the sequence of the open entry. */
   public long getSequence() {

@@ -1,6 +1,6 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.state.JobState;
@@ -23,7 +23,7 @@ public final class HeldJobs {
   private record Entry(long rank, long arrivalIndex, String name) {}
 
   private final ProposedState proposed;
-  private final JobQueue queue;
+  private final SharedJobQueue queue;
   private final PlacementQueue placements;
   private final NavigableSet<Entry> entries =
       new TreeSet<>(Comparator.comparingLong(Entry::rank).thenComparingLong(Entry::arrivalIndex));
@@ -34,7 +34,7 @@ public final class HeldJobs {
   private @Nullable Entry released;
   private long releaseNanos;
 
-  public HeldJobs(ProposedState proposed, JobQueue queue, PlacementQueue placements) {
+  public HeldJobs(ProposedState proposed, SharedJobQueue queue, PlacementQueue placements) {
     this.proposed = proposed;
     this.queue = queue;
     this.placements = placements;

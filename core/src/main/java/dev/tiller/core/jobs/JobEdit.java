@@ -20,7 +20,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.placement.NewTask;
-import dev.tiller.core.placement.PlacementQueue;
+import dev.tiller.core.placement.PlacementRequests;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
@@ -52,7 +52,7 @@ public final class JobEdit {
   private final ProposedState proposed;
   private final JobGoal goal;
   private final JobState job;
-  private final PlacementQueue placements;
+  private final PlacementRequests placements;
   private final SlotReservations reservations;
   private final BlockingTasks blockingTasks;
   private final long startWork;
@@ -62,7 +62,7 @@ public final class JobEdit {
   private final Int2ObjectMap<SlotChange> changesByWorker = new Int2ObjectArrayMap<>();
   private long lastTaskId;
 
-  JobEdit(ProposedState proposed, JobGoal goal, TrackedJob tracked, PlacementQueue placements) {
+  JobEdit(ProposedState proposed, JobGoal goal, TrackedJob tracked, PlacementRequests placements) {
     this.proposed = proposed;
     this.goal = goal;
     this.job = goal.job();
@@ -71,10 +71,10 @@ public final class JobEdit {
     this.blockingTasks = new BlockingTasks(proposed, goal, tracked.table);
     this.startWork = proposed.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
-    this.lastTaskId = proposed.getState().getLastTaskId();
+    this.lastTaskId = proposed.getLastTaskId();
   }
 
-  PlacementQueue getPlacements() {
+  PlacementRequests getPlacements() {
     return placements;
   }
 
@@ -194,6 +194,9 @@ public final class JobEdit {
             || resources.getCpuMillis() > held.cpuMillis()
             || resources.getMemoryMib() > held.memoryMib();
     boolean needsCapacity = competes || resources.getPortNamesCount() > held.portCount();
+    if (needsCapacity) {
+      placements.requireWorker(workerId);
+    }
     WorkerState worker = findWorker(workerId, needsCapacity);
     proposed.addWork(Work.estimatePlacement(spec, worker));
     if (worker == null
@@ -210,8 +213,7 @@ public final class JobEdit {
                 worker, spec, index -> index == slot.getIndex() || hasEdited(index)))
         || (replaced == null
             && goal.isExtra(slot.getIndex())
-            && !reservations.admitsExtraTask(
-                worker, (int) (lastTaskId - proposed.getState().getLastTaskId())))
+            && !reservations.admitsExtraTask(worker, (int) (lastTaskId - proposed.getLastTaskId())))
         || (Fit.requiresDistinctHosts(spec.getPlacement())
             && Fit.hasOtherSlot(worker, job.name(), slot.getIndex()))) {
       return false;
@@ -268,6 +270,7 @@ public final class JobEdit {
     Slot placed = slot.setTask(task).build();
     putSlot(placed);
     if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {
+      placements.requireWorker(workerId);
       changesByWorker.put(workerId, new SlotChange(worker, replaced, placed));
     }
     return true;
@@ -317,7 +320,7 @@ public final class JobEdit {
     if (change != null) {
       return change.worker().replaceSlot(job.name(), change.oldSlot(), change.newSlot(), 0);
     }
-    WorkerState worker = proposed.getState().findWorker(workerId);
+    WorkerState worker = proposed.findWorkerWithTasks(workerId);
     return worker != null && recomputeUsage ? worker.withUsage(worker.sumUsage()) : worker;
   }
 

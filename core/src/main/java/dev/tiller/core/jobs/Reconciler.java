@@ -21,7 +21,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
-import dev.tiller.core.placement.PlacementQueue;
+import dev.tiller.core.placement.PlacementRequests;
 import dev.tiller.core.placement.Placer;
 import dev.tiller.core.placement.WorkerRequest;
 import dev.tiller.core.placement.search.Moves;
@@ -79,7 +79,7 @@ public final class Reconciler {
 
   private final ProposedState proposed;
   private final JobQueue queue;
-  private final PlacementQueue placements;
+  private final PlacementRequests placements;
   private final TrackedJobs trackedJobs;
   private final WorkerWatcher workerWatcher;
   private final FinishedJobs finishedJobs;
@@ -90,7 +90,7 @@ public final class Reconciler {
   public Reconciler(
       ProposedState proposed,
       JobQueue queue,
-      PlacementQueue placements,
+      PlacementRequests placements,
       TrackedJobs trackedJobs,
       WorkerWatcher workerWatcher,
       FinishedJobs finishedJobs,
@@ -120,7 +120,7 @@ public final class Reconciler {
       queue.markDirty(name);
     } else if (!job.record().getPurged() && job.record().getFinishedAtMs() != 0) {
       forgetJob(name);
-      finishedJobs.addJob(job);
+      proposed.runShared(() -> finishedJobs.addJob(job));
     } else {
       JobGoal goal = JobGoal.of(job);
       reconcileSlots(goal, trackJob(goal));
@@ -194,7 +194,7 @@ public final class Reconciler {
     // A start checks its worker in the state, but a stop and a rollout's status rely on the flags.
     boolean deferred = goal.active() && workerWatcher.hasPendingChanges(tracked);
     if (deferred) {
-      workerWatcher.deferJob(name);
+      proposed.runShared(() -> workerWatcher.deferJob(name));
     }
     if (mayStart && !deferred && rollouts.advanceRollout(goal, tracked)) {
       reconcileJob(name);
@@ -345,7 +345,7 @@ public final class Reconciler {
                   .setDeletionUnreported(proposed.getState().getNamespaces().isFormerJob(job)));
         }
         forgetJob(job.name());
-        finishedJobs.removeJob(job.name());
+        proposed.runShared(() -> finishedJobs.removeJob(job.name()));
         queue.notifyWatchers(job.name());
       }
     } else if (record.getStopped()) {
@@ -389,7 +389,8 @@ public final class Reconciler {
             .setFailed(failed)
             .setBlockedReason(reason));
     forgetJob(job.name());
-    finishedJobs.addJob(getJob(job.name()));
+    JobState finished = getJob(job.name());
+    proposed.runShared(() -> finishedJobs.addJob(finished));
     queue.notifyWatchers(job.name());
   }
 
@@ -413,6 +414,10 @@ public final class Reconciler {
 
   private SlotClassifier createClassifier(JobGoal goal, TrackedJob tracked) {
     Job record = goal.job().record();
+    if (isRebalancing(goal) || tracked.hasStaleMoves) {
+      // A rebalance reads the other tasks of its workers.
+      proposed.requireSerial();
+    }
     if (tracked.hasStaleMoves) {
       tracked.hasStaleMoves = false;
       placements.forgetMoves(goal.job().name());
@@ -508,6 +513,7 @@ public final class Reconciler {
   private boolean holdJob(JobGoal goal) {
     boolean isHeld = heldJobs.isJobHeld(goal.job());
     if (isHeld) {
+      proposed.requireSerial();
       heldJobs.addJob(getJob(goal.job().name()));
     }
     return isHeld;

@@ -300,7 +300,7 @@ final class SlotDecisions {
         SlotFlag.REPLACEABLE,
         slot -> {
           if (!edit.replaceTask(slot, goal.target())) {
-            table.clearFlag(slot.getIndex(), SlotFlag.REPLACEABLE);
+            clearFlag(slot.getIndex(), SlotFlag.REPLACEABLE);
           }
         });
     if (goal.isFormerService()) {
@@ -448,10 +448,10 @@ final class SlotDecisions {
         && edit.startTask(index, getVacancyVersion(index), workerId)) {
       return true;
     }
-    table.clearFlag(index, SlotFlag.LOCAL_VACANCY);
+    clearFlag(index, SlotFlag.LOCAL_VACANCY);
     if (table.hasFlag(index, SlotFlag.RETAINED) && !goal.isHeld()) {
       // The slot is about to end, so it neither waits for capacity nor preempts.
-      table.clearFlag(index, SlotFlag.STABLE_VACANCY);
+      clearFlag(index, SlotFlag.STABLE_VACANCY);
     }
     return false;
   }
@@ -475,6 +475,12 @@ final class SlotDecisions {
             proposed, worker, JobSpecs.getEffectivePlacement(version.getSpec()))
         ? StopReason.REBALANCED
         : StopReason.WORKER_INELIGIBLE;
+  }
+
+  /** A rollback restores {@code flag}, so that the repeated step attempts the slot again. */
+  private void clearFlag(int index, SlotFlag flag) {
+    table.clearFlag(index, flag);
+    proposed.addUndoAction(() -> table.invalidateSlot(index));
   }
 
   private void recordStop(Slot slot, AvailabilityBudget budget) {

@@ -1,9 +1,9 @@
 package dev.tiller.core.jobs;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * slots again.
  */
 public final class TrackedJobs {
-  private final Map<String, TrackedJob> jobsByName = new HashMap<>();
+  // Each partition reads and writes only its own jobs, and no system job.
+  private final Map<String, TrackedJob> jobsByName = new ConcurrentHashMap<>();
   private final Map<String, TrackedJob> systemJobsByName = new LinkedHashMap<>();
 
   public @Nullable TrackedJob findJob(String name) {

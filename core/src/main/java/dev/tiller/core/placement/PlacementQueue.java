@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The jobs that wait for workers, and the capacity that is kept for them. The reconciler adds its
  * requests here, and the {@link Placer} serves them.
  */
-public final class PlacementQueue {
+public final class PlacementQueue implements PlacementRequests {
   final WorkQueue work;
   final BlockedJobs blockedJobs;
   final Holds holds;
@@ -101,10 +101,7 @@ public final class PlacementQueue {
     return waitingJobs.getBlockedCount();
   }
 
-  /**
-   * Gives the job its rank, and claims capacity for it, while the reconciler has yet to visit all
-   * its vacancies. {@code vacancyCount} are those that it has found so far.
-   */
+  @Override
   public void announceRequest(String jobName, JobSpec spec, int vacancyCount) {
     waitingJobs.announceRequest(jobName, spec, vacancyCount);
   }
@@ -117,7 +114,7 @@ public final class PlacementQueue {
     }
   }
 
-  /** Replaces the job's previous request and its announcement. Null is no request. */
+  @Override
   public void setRequest(String jobName, @Nullable WorkerRequest request) {
     WaitingJob job = waitingJobs.updateRequest(jobName, request);
     if (job != null && job.isSystemJob) {
@@ -125,26 +122,24 @@ public final class PlacementQueue {
     }
   }
 
-  /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
+  @Override
   public void setSystemJob(String jobName, @Nullable JobSpec spec) {
     if (waitingJobs.setSystemJob(jobName, spec)) {
       waitingJobs.updateRequest(jobName, null);
     }
   }
 
-  /**
-   * Returns whether the free capacity of {@code worker} is kept for a blocked job that is first.
-   */
+  @Override
+  public void requireWorker(int workerId) {}
+
+  @Override
   public boolean isReserved(WorkerState worker, JobState job) {
     long rank = computeRank(job);
     return Fit.isHeldAgainst(worker, job.name(), rank)
         || offerDispatcher.hasPendingOffer(worker, rank);
   }
 
-  /**
-   * Returns whether another blocked job, with at least the priority of {@code job}, can use {@code
-   * worker} and fits into {@code free}.
-   */
+  @Override
   public boolean hasCompetingJob(JobState job, WorkerState worker, WorkerUsage free) {
     return waitingJobs.hasBlockedJob(
         worker,
@@ -156,12 +151,12 @@ public final class PlacementQueue {
                     worker, JobSpecs.getEffectivePlacement(other.request.spec())));
   }
 
-  /** Returns whether tasks are exiting whose capacity is kept for the job. */
+  @Override
   public boolean isAwaitingVictims(String jobName) {
     return holds.getAwaitedTaskCount(jobName) > 0;
   }
 
-  /** See {@link ClaimChecks#admitTask}. */
+  @Override
   public boolean admitTask(JobState job, NewTask task, long workLimit) {
     long rank = computeRank(job);
     if (!claims.hasClaimBefore(rank)) {
@@ -185,7 +180,7 @@ public final class PlacementQueue {
     searches.urgentJobName = jobName;
   }
 
-  /** Returns since when the job has waited for workers, which is from now on if it has not. */
+  @Override
   public long assignWaitingSinceMicros(String jobName) {
     return waitingJobs.assignWaitingSinceMicros(jobName);
   }
@@ -207,14 +202,12 @@ public final class PlacementQueue {
     offerDispatcher.enqueueWorkers(workerIds);
   }
 
-  /**
-   * Returns the job's tasks that belong on another worker. If it returns null, the job is marked
-   * dirty once the answer is known. An answer is kept while {@code key} stays the same.
-   */
+  @Override
   public @Nullable Moves findMoves(JobState job, long key) {
     return moveSearches.findMoves(job, key);
   }
 
+  @Override
   public void forgetMoves(String jobName) {
     moveSearches.forgetMoves(jobName);
   }

@@ -93,7 +93,7 @@ public final class WaitingJobs {
         : Math.max(vacancyCount, state.getSpec().getCount() - state.slots().size());
   }
 
-  /** See {@link PlacementQueue#announceRequest}. */
+  /** See {@link PlacementRequests#announceRequest}. */
   void announceRequest(String jobName, JobSpec spec, int vacancyCount) {
     WaitingJob job = jobsByName.get(jobName);
     if (job != null && job.isSystemJob) {

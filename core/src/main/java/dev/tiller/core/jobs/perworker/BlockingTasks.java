@@ -11,7 +11,7 @@ import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
-import dev.tiller.core.placement.PlacementQueue;
+import dev.tiller.core.placement.PlacementRequests;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.PreemptibleCapacities;
 import dev.tiller.core.state.AssignedSlot;
@@ -64,7 +64,7 @@ public final class BlockingTasks {
    * {@code max_parallel} is then unavailable. After the promotion, the slots that the system job
    * does not have are outside that limit, as in a scale-down.
    */
-  public List<Slot> selectSlotsToStop(PlacementQueue placements) {
+  public List<Slot> selectSlotsToStop(PlacementRequests placements) {
     int maxParallel = goal.getSpec().getUpdate().getMaxParallel();
     long allowedCount =
         maxParallel == 0 ? Long.MAX_VALUE : Math.max(0, maxParallel + 1L - countUnavailableSlots());
@@ -181,7 +181,7 @@ public final class BlockingTasks {
    * before the last of {@code blockingSlots} has ended. Nothing holds that capacity.
    */
   private boolean hasCompetingJob(
-      PlacementQueue placements, int workerId, List<Slot> blockingSlots) {
+      PlacementRequests placements, int workerId, List<Slot> blockingSlots) {
     WorkerState worker = Objects.requireNonNull(proposed.getState().findWorker(workerId));
     return blockingSlots.size() > 1
         && placements.hasCompetingJob(

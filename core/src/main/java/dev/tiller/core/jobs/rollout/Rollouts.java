@@ -198,6 +198,8 @@ public final class Rollouts {
     if (stoppedTaskId <= tracked.resumedForTaskId || areCanariesHealthy(goal, tracked.table)) {
       return false;
     }
+    // A rollback would not restore resumedForTaskId.
+    proposed.requireSerial();
     tracked.resumedForTaskId = stoppedTaskId;
     return commitRollout(
         job, tracked, job.record().getRollout().toBuilder().setStatus(Status.RUNNING));

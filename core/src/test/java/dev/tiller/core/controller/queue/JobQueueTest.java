@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class JobQueueTest {
   private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final WorkQueue work = new WorkQueue(proposed, new ShareMeters());
-  private final JobQueue queue = new JobQueue(proposed, work);
+  private final SharedJobQueue queue = new SharedJobQueue(proposed, work);
 
   private List<String> pollJobsAt(long millis) {
     proposed.setTime(millis * 1_000_000, millis);
@@ -22,7 +22,7 @@ class JobQueueTest {
       for (var entry = work.pollEntry(acceptsBulk);
           entry != null;
           entry = work.pollEntry(acceptsBulk)) {
-        var job = (JobQueue.DirtyJob) entry.getItem().item();
+        var job = (SharedJobQueue.DirtyJob) entry.getItem().item();
         queue.markClean(job.name());
         polled.add(job.lane() + " " + job.name());
       }

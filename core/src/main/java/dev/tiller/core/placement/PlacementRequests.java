@@ -1,0 +1,58 @@
+package dev.tiller.core.placement;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.placement.reservation.ClaimChecks;
+import dev.tiller.core.placement.search.Moves;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
+import org.jspecify.annotations.Nullable;
+
+/** What a job's step requests of the {@link PlacementQueue}, which all partitions share. */
+public interface PlacementRequests {
+  /**
+   * Call it before a task gets capacity or a port of the worker that its slot does not hold. In a
+   * partition it throws unless the worker is granted to the current step.
+   */
+  void requireWorker(int workerId);
+
+  /**
+   * Gives the job its rank, and claims capacity for it, while the reconciler has yet to visit all
+   * its vacancies. {@code vacancyCount} are those that it has found so far.
+   */
+  void announceRequest(String jobName, JobSpec spec, int vacancyCount);
+
+  /** Replaces the job's previous request and its announcement. Null is no request. */
+  void setRequest(String jobName, @Nullable WorkerRequest request);
+
+  /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
+  void setSystemJob(String jobName, @Nullable JobSpec spec);
+
+  /**
+   * Returns whether the free capacity of {@code worker} is kept for a blocked job that is first.
+   */
+  boolean isReserved(WorkerState worker, JobState job);
+
+  /**
+   * Returns whether another blocked job, with at least the priority of {@code job}, can use {@code
+   * worker} and fits into {@code free}.
+   */
+  boolean hasCompetingJob(JobState job, WorkerState worker, WorkerUsage free);
+
+  /** Returns whether tasks are exiting whose capacity is kept for the job. */
+  boolean isAwaitingVictims(String jobName);
+
+  /** See {@link ClaimChecks#admitTask}. */
+  boolean admitTask(JobState job, NewTask task, long workLimit);
+
+  /** Returns since when the job has waited for workers, which is from now on if it has not. */
+  long assignWaitingSinceMicros(String jobName);
+
+  /**
+   * Returns the job's tasks that belong on another worker. If it returns null, the job is marked
+   * dirty once the answer is known. An answer is kept while {@code key} stays the same.
+   */
+  @Nullable Moves findMoves(JobState job, long key);
+
+  void forgetMoves(String jobName);
+}
