@@ -21,6 +21,7 @@ import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.server.http.HttpApiServer;
 import dev.tiller.server.http.limits.RequestLimits;
 import dev.tiller.server.inputs.InputService;
+import dev.tiller.server.jvm.CallerRunsListMapper;
 import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapSizer;
 import dev.tiller.server.jvm.IoThreads;
@@ -375,6 +376,8 @@ public final class TillerServer implements AutoCloseable {
     private final CompletableFuture<ThreadTimesReader> timesReader =
         CompletableFuture.supplyAsync(ThreadTimesReader::new, getExecutor(Component.BACKGROUND));
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
+    private final ListMapper partitionMapper =
+        CallerRunsListMapper.createForProcessors("partition");
     private final Transport workerTransport;
 
     Environment(Transport workerTransport) {
@@ -417,6 +420,11 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public ListMapper getListMapper() {
       return new ParallelListMapper();
+    }
+
+    @Override
+    public ListMapper getPartitionMapper() {
+      return partitionMapper;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tiller.core.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.ClusterInfo;
@@ -16,11 +17,12 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.apply.PendingHashes;
+import dev.tiller.core.state.apply.SerialTransactionException;
 import dev.tiller.core.state.collections.HashTrie;
 import dev.tiller.core.state.collections.IntTrie;
+import dev.tiller.core.state.collections.StringMap;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -34,12 +36,15 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   public static final ClusterState EMPTY = new ClusterState();
 
+  private static final int ALL_PARTITIONS = -1;
+
+  // The state of a fork has outdated jobs in the other partitions, so it refuses to read those.
+  private int readablePartition = ALL_PARTITIONS;
   public ChainHead head = ChainHead.getDefaultInstance();
   public long digest;
   public long lastTaskId;
   public ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
-  public HashTrie<String, JobState> jobs =
-      HashTrie.createEmpty(JobState::name, ClusterState::hashName);
+  public HashTrie<String, JobState> jobs = HashTrie.createEmpty(JobState::name, StringMap::hashKey);
   // The job of the latest write, which the rest of its step looks up several times.
   private @Nullable JobState writtenJob;
   public JobLinks jobLinks = JobLinks.EMPTY;
@@ -48,7 +53,7 @@ public final class ClusterState {
   public long recordChargeBytes;
   public long slotGrowthBytes;
   public long systemSlotChargeBytes;
-  public IMap<String, NamespaceCharge> namespaceCharges = Map.empty();
+  public StringMap<NamespaceCharge> namespaceCharges = StringMap.createEmpty();
   public IntTrie<WorkerState> workers = IntTrie.empty();
   // Replaced whenever workers changes, except in the tasks of a worker that is not draining.
   private Object workerRecordsVersion = new Object();
@@ -68,6 +73,7 @@ public final class ClusterState {
   }
 
   public ClusterState(ClusterState source) {
+    readablePartition = source.readablePartition;
     head = source.head;
     digest = source.digest;
     lastTaskId = source.lastTaskId;
@@ -117,7 +123,30 @@ public final class ClusterState {
 
   /** Returns the records under {@code name}, also if the job is purged or damaged. */
   public @Nullable JobState findJob(String name) {
-    return writtenJob != null && writtenJob.name().equals(name) ? writtenJob : jobs.get(name);
+    if (writtenJob != null && writtenJob.name().equals(name)) {
+      return writtenJob;
+    }
+    if (readablePartition != ALL_PARTITIONS && jobs.getPartitionIndex(name) != readablePartition) {
+      throw new SerialTransactionException();
+    }
+    return jobs.get(name);
+  }
+
+  /**
+   * Returns a state that throws {@link SerialTransactionException} for a read of another
+   * partition's job, of a list of jobs, or of their links.
+   */
+  public ClusterState restrictToPartition(int partition) {
+    ClusterState copy = new ClusterState(this);
+    copy.readablePartition = partition;
+    copy.writtenJob = null;
+    return copy;
+  }
+
+  private void requireAllPartitions() {
+    if (readablePartition != ALL_PARTITIONS) {
+      throw new SerialTransactionException();
+    }
   }
 
   public @Nullable JobState findVisibleJob(String name) {
@@ -127,6 +156,7 @@ public final class ClusterState {
 
   /** Returns all jobs, visible or not, in no particular order. */
   public Iterable<JobState> getJobs() {
+    requireAllPartitions();
     return jobs;
   }
 
@@ -136,6 +166,7 @@ public final class ClusterState {
    */
   public void forEachChangedJob(
       ClusterState before, BiConsumer<@Nullable JobState, @Nullable JobState> action) {
+    requireAllPartitions();
     jobs.forEachChange(before.jobs, action);
   }
 
@@ -156,11 +187,12 @@ public final class ClusterState {
 
   private Iterable<JobState> getLinkedJobs(JobLinks.Relation relation, String targetName) {
     return Iterables.transform(
-        jobLinks.getNames(relation, targetName),
+        getJobLinks().getNames(relation, targetName),
         name -> Objects.requireNonNull(findJob(name), name));
   }
 
   public JobLinks getJobLinks() {
+    requireAllPartitions();
     return jobLinks;
   }
 
@@ -346,6 +378,20 @@ public final class ClusterState {
     }
   }
 
+  /**
+   * Takes the jobs of each partition from its element of {@code forks}, and adds what they changed
+   * in the digest, the charges and the namespaces' usage. Only on a private copy of {@code base}.
+   */
+  public void joinJobs(ClusterState base, List<ClusterState> forks) {
+    jobs = base.jobs.replacePartitions(Lists.transform(forks, fork -> fork.jobs));
+    writtenJob = null;
+    for (ClusterState fork : forks) {
+      digest += fork.digest - base.digest;
+      namespaces = namespaces.addUsageChanges(base.namespaces, fork.namespaces);
+      StateBudget.addChargeChanges(this, base, fork);
+    }
+  }
+
   public void setWorkers(IntTrie<WorkerState> newWorkers) {
     workers = newWorkers;
     workerRecordsVersion = new Object();
@@ -357,15 +403,6 @@ public final class ClusterState {
     if (worker.isDraining()) {
       setWorkers(workers);
     }
-  }
-
-  /** Ordinary names collide in {@link String#hashCode}, such as "Aa" and "BB". */
-  private static long hashName(String name) {
-    long hash = 0;
-    for (int index = 0; index < name.length(); index++) {
-      hash = Long.rotateLeft((hash + name.charAt(index)) * 0x9e3779b97f4a7c15L, 29);
-    }
-    return HashCommon.mix(hash);
   }
 
   private static <V> Iterator<V> iterateValues(IMap<String, V> map) {

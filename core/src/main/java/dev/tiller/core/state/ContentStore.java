@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.collections.HashTrie;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -122,35 +120,33 @@ public final class ContentStore {
     return missing;
   }
 
-  /**
-   * Returns the store after one job's versions change from {@code oldVersions}.
-   *
-   * @param supplied includes each chunk of {@code newVersions} that this store lacks
-   */
-  public ContentStore replaceVersions(
-      List<JobVersion> oldVersions, List<JobVersion> newVersions, List<Content> supplied) {
-    Set<ContentId> addedIds = findExclusiveIds(newVersions, oldVersions);
-    Set<ContentId> removedIds = findExclusiveIds(oldVersions, newVersions);
-    if (addedIds.isEmpty() && removedIds.isEmpty()) {
+  /** Returns the chunks that {@code change} needs and this store lacks, from {@code source}. */
+  public List<Content> copyMissing(ContentChange change, ContentStore source) {
+    return change.addedIds().stream()
+        .filter(id -> chunks.get(id) == null && !change.suppliedChunks().containsKey(id))
+        .map(id -> id.toContent(source.getData(id)))
+        .toList();
+  }
+
+  /** {@code change} must supply each chunk that it adds and this store lacks. */
+  public ContentStore applyChange(ContentChange change) {
+    if (change.isEmpty()) {
       return this;
     }
-    var suppliedById = new HashMap<ContentId, Content>();
-    supplied.forEach(content -> suppliedById.put(ContentId.of(content), content));
     HashTrie<ContentId, Chunk> updated = chunks;
     long newByteCount = byteCount;
-    for (ContentId id : addedIds) {
+    for (ContentId id : change.addedIds()) {
       Chunk chunk = updated.get(id);
       if (chunk == null) {
-        Content content = suppliedById.get(id);
-        chunk = content == null ? null : Chunk.create(content, 0);
-        if (chunk == null || !ContentId.hashData(chunk.bytes).equals(id)) {
+        chunk = change.suppliedChunks().get(id);
+        if (chunk == null) {
           throw new InvariantViolationException("content=%s is missing or has another hash", id);
         }
         newByteCount += chunk.bytes.length;
       }
       updated = updated.with(id, chunk.addJobs(1));
     }
-    for (ContentId id : removedIds) {
+    for (ContentId id : change.removedIds()) {
       Chunk chunk = updated.get(id);
       if (chunk != null) {
         updated = updated.with(id, chunk.jobCount > 1 ? chunk.addJobs(-1) : null);
@@ -176,48 +172,10 @@ public final class ContentStore {
   public static long sumReferences(Iterable<JobState> jobs) {
     long referenceSum = 0;
     for (JobState job : jobs) {
-      for (ContentId id : findExclusiveIds(job.versions(), List.of())) {
+      for (ContentId id : ContentChange.findExclusiveIds(job.versions(), List.of())) {
         referenceSum += id.high() ^ id.low();
       }
     }
     return referenceSum;
-  }
-
-  /** Returns the ids that occur in {@code versions} and not in {@code others}. */
-  private static Set<ContentId> findExclusiveIds(
-      List<JobVersion> versions, List<JobVersion> others) {
-    Set<ContentId> ids = null;
-    for (int index = 0; index < versions.size(); index++) {
-      JobVersion version = versions.get(index);
-      if (!hasSameIds(others, version)) {
-        ids = ids == null ? new ObjectOpenHashSet<>() : ids;
-        ids.addAll(ContentId.listIds(version.getSpec().getTask()));
-      }
-    }
-    for (int index = others.size() - 1; index >= 0 && ids != null && !ids.isEmpty(); index--) {
-      ContentId.removeListedIds(ids, others.get(index).getSpec().getTask());
-    }
-    return ids == null ? Set.of() : ids;
-  }
-
-  /** Returns whether {@code version} has no ids, or the same as one of {@code others}. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean hasSameIds(List<JobVersion> others, JobVersion version) {
-    // Most versions are in both lists, and a comparison of references loads no spec.
-    for (int index = 0; index < others.size(); index++) {
-      if (others.get(index) == version) {
-        return true;
-      }
-    }
-    ByteString versionIds = getIds(version);
-    boolean found = versionIds.isEmpty();
-    for (int index = others.size() - 1; index >= 0 && !found; index--) {
-      found = getIds(others.get(index)).equals(versionIds);
-    }
-    return found;
-  }
-
-  private static ByteString getIds(JobVersion version) {
-    return version.getSpec().getTask().getContentIds();
   }
 }

@@ -3,29 +3,31 @@ package dev.tiller.core.state;
 import com.google.common.collect.Streams;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.state.collections.StringMap;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The records of namespaces, and their derived usage. Immutable. */
 public final class NamespaceTable {
   public static final NamespaceTable EMPTY =
-      new NamespaceTable(Map.empty(), Map.empty(), Map.empty());
+      new NamespaceTable(Map.empty(), StringMap.createEmpty(), StringMap.createEmpty());
 
   private static final Namespace UNLIMITED_DEFAULT =
       Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
 
   public final IMap<String, Namespace> records;
-  private final IMap<String, NamespaceUsage> usages;
+  private final StringMap<NamespaceUsage> usages;
   // Only the jobs that have an excess.
-  private final IMap<String, ExcessUsage> excessesByJob;
+  private final StringMap<ExcessUsage> excessesByJob;
 
   private NamespaceTable(
       IMap<String, Namespace> records,
-      IMap<String, NamespaceUsage> usages,
-      IMap<String, ExcessUsage> excessesByJob) {
+      StringMap<NamespaceUsage> usages,
+      StringMap<ExcessUsage> excessesByJob) {
     this.excessesByJob = excessesByJob;
     this.records = records;
     this.usages = usages;
@@ -83,7 +85,7 @@ public final class NamespaceTable {
   }
 
   public NamespaceUsage getUsage(String name) {
-    return usages.get(name, NamespaceUsage.EMPTY);
+    return usages.getOrDefault(name, NamespaceUsage.EMPTY);
   }
 
   public NamespaceTable withRecord(String name, @Nullable Namespace record) {
@@ -94,13 +96,13 @@ public final class NamespaceTable {
   NamespaceTable withUsage(String name, NamespaceUsage usage) {
     return new NamespaceTable(
         records,
-        usage.equals(NamespaceUsage.EMPTY) ? usages.remove(name) : usages.put(name, usage),
+        usages.with(name, usage.equals(NamespaceUsage.EMPTY) ? null : usage),
         excessesByJob);
   }
 
   public NamespaceTable replaceJob(
       String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {
-    ExcessUsage oldExcess = excessesByJob.get(jobName, ExcessUsage.NONE);
+    ExcessUsage oldExcess = excessesByJob.getOrDefault(jobName, ExcessUsage.NONE);
     ExcessUsage excess = oldExcess.update(oldJob, newJob);
     NamespaceTable table = excess.equals(oldExcess) ? this : withExcess(jobName, excess);
     NamespaceUsage removed = NamespaceUsage.ofJob(oldJob, oldExcess);
@@ -116,13 +118,30 @@ public final class NamespaceTable {
     return new NamespaceTable(
         records,
         usages,
-        excess.equals(ExcessUsage.NONE)
-            ? excessesByJob.remove(jobName)
-            : excessesByJob.put(jobName, excess));
+        excessesByJob.with(jobName, excess.equals(ExcessUsage.NONE) ? null : excess));
+  }
+
+  /** Adds the changes from {@code before} to {@code after}, of jobs that have no others here. */
+  NamespaceTable addUsageChanges(NamespaceTable before, NamespaceTable after) {
+    NamespaceTable[] table = {this};
+    after.excessesByJob.forEachChange(
+        before.excessesByJob,
+        (jobName, _, excess) ->
+            table[0] =
+                table[0].withExcess(jobName, Objects.requireNonNullElse(excess, ExcessUsage.NONE)));
+    after.usages.forEachChange(
+        before.usages,
+        (name, _, _) ->
+            table[0] =
+                table[0].withUsage(
+                    name,
+                    getUsage(name).replaceUsage(before.getUsage(name), after.getUsage(name))));
+    return table[0];
   }
 
   public NamespaceTable recountUsages(Iterable<JobState> jobs) {
-    NamespaceTable table = new NamespaceTable(records, Map.empty(), Map.empty());
+    NamespaceTable table =
+        new NamespaceTable(records, StringMap.createEmpty(), StringMap.createEmpty());
     for (JobState job : jobs) {
       table = table.replaceJob(job.name(), null, job);
     }
@@ -131,7 +150,7 @@ public final class NamespaceTable {
 
   /** Returns the namespaces whose usage differs from that in {@code other}. */
   public List<String> listDifferentUsages(NamespaceTable other) {
-    return Streams.concat(usages.keys().stream(), other.usages.keys().stream())
+    return Streams.concat(Streams.stream(usages.getKeys()), Streams.stream(other.usages.getKeys()))
         .filter(name -> !getUsage(name).equals(other.getUsage(name)))
         .distinct()
         .sorted()

@@ -19,6 +19,7 @@ import dev.tiller.core.model.TagChange;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Worker;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +116,7 @@ public final class StateBudget {
       return refusal;
     }
     String name = Namespaces.getNamespace(qualifiedName);
-    NamespaceCharge charge = after.namespaceCharges.get(name, NamespaceCharge.NONE);
+    NamespaceCharge charge = after.namespaceCharges.getOrDefault(name, NamespaceCharge.NONE);
     long namespaceBytes =
         Math.min(chargeBytes, charge.bytes() + charge.bytesPerWorker() * after.workers.size());
     return BudgetShares.isWithinShare(namespaceBytes, addedBytes, budgetBytes - chargeBytes)
@@ -209,14 +210,34 @@ public final class StateBudget {
     if (addedBytes == 0 && addedBytesPerWorker == 0) {
       return;
     }
-    String name = Namespaces.getNamespace(qualifiedName);
-    NamespaceCharge old = state.namespaceCharges.get(name, NamespaceCharge.NONE);
+    addCharge(state, Namespaces.getNamespace(qualifiedName), addedBytes, addedBytesPerWorker);
+  }
+
+  /** Adds to {@code state} what the charges gained from {@code before} to {@code after}. */
+  static void addChargeChanges(ClusterState state, ClusterState before, ClusterState after) {
+    state.recordChargeBytes += after.recordChargeBytes - before.recordChargeBytes;
+    state.slotGrowthBytes += after.slotGrowthBytes - before.slotGrowthBytes;
+    state.systemSlotChargeBytes += after.systemSlotChargeBytes - before.systemSlotChargeBytes;
+    after.namespaceCharges.forEachChange(
+        before.namespaceCharges,
+        (name, old, updated) -> {
+          NamespaceCharge removed = Objects.requireNonNullElse(old, NamespaceCharge.NONE);
+          NamespaceCharge added = Objects.requireNonNullElse(updated, NamespaceCharge.NONE);
+          addCharge(
+              state,
+              name,
+              added.bytes() - removed.bytes(),
+              added.bytesPerWorker() - removed.bytesPerWorker());
+        });
+  }
+
+  private static void addCharge(
+      ClusterState state, String namespace, long addedBytes, long addedBytesPerWorker) {
+    NamespaceCharge old = state.namespaceCharges.getOrDefault(namespace, NamespaceCharge.NONE);
     var charge =
         new NamespaceCharge(old.bytes() + addedBytes, old.bytesPerWorker() + addedBytesPerWorker);
     state.namespaceCharges =
-        charge.equals(NamespaceCharge.NONE)
-            ? state.namespaceCharges.remove(name)
-            : state.namespaceCharges.put(name, charge);
+        state.namespaceCharges.with(namespace, charge.equals(NamespaceCharge.NONE) ? null : charge);
   }
 
   private static NamespaceCharge computeJobCharge(@Nullable JobState job) {

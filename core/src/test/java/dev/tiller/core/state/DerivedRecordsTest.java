@@ -23,7 +23,7 @@ class DerivedRecordsTest {
         state.findWorker("a") != null,
         state.recordChargeBytes,
         state.systemSlotChargeBytes,
-        state.namespaceCharges.get("default", NamespaceCharge.NONE));
+        state.namespaceCharges.getOrDefault("default", NamespaceCharge.NONE));
   }
 
   @ParameterizedTest

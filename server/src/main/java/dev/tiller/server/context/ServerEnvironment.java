@@ -141,6 +141,11 @@ public interface ServerEnvironment {
     return ListMapper.SEQUENTIAL;
   }
 
+  /** Returns the threads that help the replica's with the job partitions. They do nothing else. */
+  default ListMapper getPartitionMapper() {
+    return ListMapper.SEQUENTIAL;
+  }
+
   /** Ends the server, which cannot continue. */
   void failServer(String reason);
 }

@@ -23,7 +23,8 @@ public final class ThreadTimesReader {
   public ThreadTimes readTimes(ComponentThread thread) {
     return new ThreadTimes(
         System.nanoTime(),
-        thread.getIdleNanos(),
+        // A wait for other partitions is no sign that this thread lacks a processor.
+        thread.getIdleNanos() + CallerRunsListMapper.getWaitNanos(),
         threads.getCurrentThreadCpuTime(),
         MILLISECONDS.toNanos(
             collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum()),

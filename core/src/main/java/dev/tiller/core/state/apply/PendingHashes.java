@@ -60,6 +60,23 @@ public final class PendingHashes {
     addReplacement(READ_SEED, null, record);
   }
 
+  /** Appends the replacements of {@code other}, which must not be used afterwards. */
+  void addAll(PendingHashes other) {
+    int offset = size();
+    seeds.addAll(other.seeds);
+    records.addAll(other.records);
+    for (ChecksumUpdate update : other.checksumUpdates) {
+      checksumUpdates.add(
+          new ChecksumUpdate(
+              update.base(),
+              update.result(),
+              update.versionOffset(),
+              offset + update.definitionIndex(),
+              offset + update.slotIndex(),
+              offset + update.endIndex()));
+    }
+  }
+
   public int size() {
     return seeds.size();
   }

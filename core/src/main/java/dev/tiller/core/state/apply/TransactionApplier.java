@@ -2,16 +2,9 @@ package dev.tiller.core.state.apply;
 
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
-import dev.tiller.core.model.Job;
-import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Secret;
-import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
@@ -19,14 +12,8 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.IdempotencyGeneration;
 import dev.tiller.core.state.InvariantViolationException;
-import dev.tiller.core.state.JobLinks;
-import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.JobSummary;
 import dev.tiller.core.state.StateBudget;
-import dev.tiller.core.state.VolumeIndex;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.collections.IntTrie;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,11 +56,19 @@ public final class TransactionApplier {
   public static ClusterState applyTransaction(
       ClusterState base, Transaction transaction, long sequence, PendingHashes hashes) {
     TransactionApplier applier = new TransactionApplier(base, transaction, sequence, hashes);
-    applier.applyEffects();
+    applier.applyEffects(transaction.getJobWritesList());
     return applier.state;
   }
 
-  private void applyEffects() {
+  /** The same without the job writes. See {@link PartitionRules}. */
+  static ClusterState applySharedRecords(
+      ClusterState base, Transaction transaction, long sequence, PendingHashes hashes) {
+    TransactionApplier applier = new TransactionApplier(base, transaction, sequence, hashes);
+    applier.applyEffects(List.of());
+    return applier.state;
+  }
+
+  private void applyEffects(List<JobWrite> jobWrites) {
     if (transaction.hasClusterInfo()) {
       state.digest +=
           Digests.hashRecord(Digests.CLUSTER_SEED, transaction.getClusterInfo())
@@ -91,7 +86,7 @@ public final class TransactionApplier {
     for (int index = 0; index < transaction.getRenewedWorkerIdsCount(); index++) {
       renewWorker(transaction.getRenewedWorkerIds(index), renewalSequence);
     }
-    for (JobWrite write : transaction.getJobWritesList()) {
+    for (JobWrite write : jobWrites) {
       writeJob(write);
     }
     for (int workerId : transaction.getDeletedWorkerIdsList()) {
@@ -204,96 +199,16 @@ public final class TransactionApplier {
     state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void writeJob(JobWrite write) {
-    JobState existing = state.findJob(write.getName());
-    JobState old = existing == null ? JobState.createEmpty(write.getName()) : existing;
-    long nameHash = Digests.hashName(old.name());
-    int definitionIndex = hashes.size();
-    Job job = old.record();
-    if (write.hasJob()) {
-      job = write.getJob();
-      hashes.addReplacement(nameHash + Digests.JOB_SEED, old.record(), job);
-    }
-    long digestBeforeVersions = state.digest;
-    List<JobVersion> versions = writeVersions(old.versions(), write, nameHash);
-    long versionOffset = state.digest - digestBeforeVersions;
-    int slotIndex = hashes.size();
-    SlotWriter slots = new SlotWriter(old, nameHash, Invariants.indexEndReasons(write));
-    for (int index = 0; index < write.getPutSlotsCount(); index++) {
-      Slot slot = write.getPutSlots(index);
-      slots.replaceSlot(slot.getIndex(), slot);
-    }
-    for (int index = 0; index < write.getDeletedSlotIndexesCount(); index++) {
-      slots.replaceSlot(write.getDeletedSlotIndexes(index), null);
-    }
-    if (write.getDeleteJob()) {
-      slots.slots.toList().forEach(slot -> slots.replaceSlot(slot.getIndex(), null));
-    }
-    if (slots.isDestructive) {
-      hashes.addRead(old.record());
-      hashes.addRead(old.findVersion(old.record().getVersion()));
-    }
-    write.getPutVersionsList().forEach(version -> addReadsOfVersion(old, version));
-    JobState updated =
-        new JobState(
-            old.name(),
-            job,
-            versions,
-            slots.slots,
-            slots.summary,
-            slots.volumes,
-            hashes.addChecksumUpdate(old.checksum(), versionOffset, definitionIndex, slotIndex));
-    if (write.getDeleteJob()) {
-      state.digest -= Digests.hashJob(updated);
-      if (existing != null) {
-        state.replaceJob(existing, null, true);
+    IndexUpdate update =
+        JobWriter.writeJob(state, transaction, write, sequence, base.lastTaskId, hashes);
+    state.contents = state.contents.applyChange(update.contentChange());
+    for (IndexUpdate.WorkerUpdate workerUpdate : update.workerUpdates()) {
+      WorkerState worker = state.findWorker(workerUpdate.workerId());
+      if (worker != null) {
+        state.replaceTasks(workerUpdate.applyTo(worker), base);
       }
-      return;
     }
-    // A job that is already damaged must still take its workers' reports.
-    boolean mustBeIntact = write.hasJob() || old.isVisible() || old.slots().size() == 0;
-    if (checked
-        && mustBeIntact
-        && !job.getPurged()
-        && job.getQuarantineReason().isEmpty()
-        && !updated.isVisible()) {
-      throw new InvariantViolationException(
-          "job=%s lacks its record or the spec of version=%d", old.name(), job.getVersion());
-    }
-    state.replaceJob(
-        existing,
-        updated,
-        existing == null
-            || write.hasJob()
-            || versions != old.versions()
-            || updated.hasVolumes() != old.hasVolumes()
-            || JobLinks.isBeingPurged(updated) != JobLinks.isBeingPurged(old)
-            || updated.slots().size() != old.slots().size());
-  }
-
-  /** Records the versions from which the leader may have copied the spec of {@code version}. */
-  private void addReadsOfVersion(JobState old, JobVersion version) {
-    hashes.addRead(old.findVersion(old.record().getVersion()));
-    hashes.addRead(old.findVersion(version.getRevertedToVersion()));
-    String templateName = JobSpecs.findTemplateName(old.name());
-    JobState template = templateName == null ? null : state.findJob(templateName);
-    if (template != null) {
-      hashes.addRead(template.findVersion(template.record().getVersion()));
-    }
-  }
-
-  private List<JobVersion> writeVersions(List<JobVersion> old, JobWrite write, long nameHash) {
-    if (write.getPutVersionsCount() + write.getDeletedVersionsCount() == 0
-        && !write.getDeleteJob()) {
-      return old;
-    }
-    VersionWriter writer = new VersionWriter(nameHash, old, hashes);
-    List<JobVersion> versions = writer.writeVersions(write);
-    state.digest += writer.addedDigest;
-    StateBudget.chargeVersions(state, write.getName(), writer.addedChargeBytes, old, versions);
-    state.contents = state.contents.replaceVersions(old, versions, writer.contents);
-    return versions;
   }
 
   private void putIdempotencyRecord(IdempotencyRecord record) {
@@ -345,86 +260,5 @@ public final class TransactionApplier {
         Digests.hashIncidents(transaction.getIncidentsList())
             - Digests.hashIncidents(incidents.subList(0, droppedCount));
     state.incidents = List.copyOf(incidents.subList(droppedCount, incidents.size()));
-  }
-
-  /** Writes the slots of one job, and the slot lists of their workers. */
-  private final class SlotWriter {
-    private final String jobName;
-    private final long seed;
-    private final Long2ObjectMap<StopReason> endReasons;
-    private final IntTrie<Slot> originalSlots;
-    private IntTrie<Slot> slots;
-    private @Nullable JobSummary summary;
-    private VolumeIndex volumes;
-    private boolean isDestructive;
-
-    SlotWriter(JobState job, long nameHash, Long2ObjectMap<StopReason> endReasons) {
-      this.jobName = job.name();
-      this.seed = nameHash + Digests.SLOT_SEED;
-      this.endReasons = endReasons;
-      this.originalSlots = job.slots();
-      this.slots = job.slots();
-      this.summary = job.storedSummary();
-      this.volumes = job.volumes();
-    }
-
-    void replaceSlot(int index, @Nullable Slot newSlot) {
-      Slot oldSlot = slots.get(index);
-      if (checked) {
-        Invariants.checkSlotWrite(
-            state, transaction, endReasons, base.lastTaskId, oldSlot, newSlot);
-      }
-      slots = slots.with(index, newSlot, originalSlots);
-      volumes = volumes.replaceSlot(oldSlot, newSlot);
-      hashes.addReplacement(seed, oldSlot, newSlot);
-      StateBudget.chargeSlot(state, oldSlot, newSlot);
-      addReadsOfStop(oldSlot, newSlot);
-      summary = summary == null ? null : summary.replaceSlot(oldSlot, newSlot);
-      int newCount = Slots.countLiveTasks(newSlot);
-      for (int position = 0; position < newCount; position++) {
-        Task task = Slots.getLiveTask(newSlot, position);
-        state.lastTaskId = Math.max(state.lastTaskId, task.getId());
-        if (!containsWorker(newSlot, position, task.getWorkerId())) {
-          updateWorker(task.getWorkerId(), oldSlot, newSlot);
-        }
-      }
-      for (int position = 0; position < Slots.countLiveTasks(oldSlot); position++) {
-        int workerId = Slots.getLiveTask(oldSlot, position).getWorkerId();
-        if (!containsWorker(newSlot, newCount, workerId)) {
-          updateWorker(workerId, oldSlot, null);
-        }
-      }
-    }
-
-    /** Records what a stop was decided on, if the write orders one or deletes the slot. */
-    private void addReadsOfStop(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
-      if (oldSlot == null || Slots.isStopping(oldSlot.getTask())) {
-        return;
-      }
-      Task task = Slots.findTask(newSlot, oldSlot.getTask().getId());
-      if (task != null && Slots.isStopping(task)) {
-        WorkerState worker = state.findWorker(task.getWorkerId());
-        hashes.addRead(worker == null ? null : worker.worker());
-        isDestructive = true;
-      }
-      isDestructive |= newSlot == null;
-    }
-
-    /** Returns whether one of the first {@code count} live tasks is on {@code workerId}. */
-    private static boolean containsWorker(@Nullable Slot slot, int count, int workerId) {
-      for (int position = 0; position < count; position++) {
-        if (Slots.getLiveTask(slot, position).getWorkerId() == workerId) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private void updateWorker(int workerId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
-      WorkerState worker = state.findWorker(workerId);
-      if (worker != null) {
-        state.replaceTasks(worker.replaceSlot(jobName, oldSlot, newSlot, sequence), base);
-      }
-    }
   }
 }

@@ -78,6 +78,18 @@ public final class HashTrie<K, V> implements Iterable<V> {
     return new HashTrie<>(first.getKey, first.hashKey, collapseNode(children), size, false);
   }
 
+  /** Each of {@code forks} differs from this trie only in the partition of its index. */
+  public HashTrie<K, V> replacePartitions(List<HashTrie<K, V>> forks) {
+    @Nullable Object[] children = new Object[WIDTH];
+    int newSize = size;
+    for (int index = 0; index < WIDTH; index++) {
+      HashTrie<K, V> fork = forks.get(index);
+      children[index] = getChildren(fork.root, 0)[index];
+      newSize += fork.size - size;
+    }
+    return new HashTrie<>(getKey, hashKey, collapseNode(children), newSize, false);
+  }
+
   public int size() {
     return size;
   }

@@ -1,6 +1,7 @@
 package dev.tiller.core.state.collections;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Applies a pure function to each element of a list, on whatever threads its caller provides. */
@@ -16,14 +17,19 @@ public interface ListMapper {
   /** Returns the results in the order of {@code inputs}. */
   <T, R> List<R> mapAll(List<T> inputs, Function<T, R> function);
 
-  /** Runs {@code tasks}, which must share no mutable data, and returns when all have ended. */
-  default void runAll(Runnable... tasks) {
+  /** Runs {@code action} for each input, which must share no mutable data with another. */
+  default <T> void forEach(List<T> inputs, Consumer<T> action) {
     var _ =
         mapAll(
-            List.of(tasks),
-            task -> {
-              task.run();
-              return task;
+            inputs,
+            input -> {
+              action.accept(input);
+              return input;
             });
+  }
+
+  /** Runs {@code tasks}, which must share no mutable data, and returns when all have ended. */
+  default void runAll(Runnable... tasks) {
+    forEach(List.of(tasks), Runnable::run);
   }
 }

@@ -8,6 +8,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.ContentChange;
 import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.IdempotencyGeneration;
 import dev.tiller.core.state.JobChecksum;
@@ -161,7 +162,9 @@ public final class SnapshotReader {
         state, job.name(), decoded.versions().addedChargeBytes, List.of(), job.versions());
     if (header.getFormatVersion() == 1) {
       state.contents =
-          state.contents.replaceVersions(List.of(), job.versions(), decoded.versions().contents);
+          state.contents.applyChange(
+              ContentChange.compareVersions(
+                  List.of(), job.versions(), decoded.versions().contents));
     }
     state.replaceJob(null, job, true);
     job.slots().forEach(slot -> StateBudget.chargeSlot(state, null, slot));
