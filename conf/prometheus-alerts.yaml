@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: One more failed voter would end the quorum.
 
+      - alert: TillerQuorumDependsOnOneSite
+        expr: max(tiller_critical_sites * tiller_quorum) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one site would end the quorum. `tiller cluster status` names it.
+
       - alert: TillerServerOutOfService
         expr: tiller_serving == 0 or up{job="tiller"} == 0
         for: 1m

@@ -18,6 +18,7 @@ const PAGE_SIZE = 50;
  * Returns `{element, poller}`. A filter is `{name, label, options, fetchOptions}`, and is a text
  * input if it has no options. A filter's value overrides the one in `parameters`. The values are
  * kept in the URL, and the page tokens in its history entry, so a page has at most one list.
+ * With `inputEvent: "change"`, a text input waits for Enter, because a part of its value is invalid.
  * `retention` tells which items the server keeps, for a list whose total counts only those.
  */
 export function createPagedList(
@@ -51,7 +52,7 @@ export function createPagedList(
     );
   }
 
-  function createFilter({ name, label, options }) {
+  function createFilter({ name, label, options, inputEvent = "input" }) {
     const setValue = (value) => {
       values[name] = value.trim();
       showPage([null]);
@@ -64,7 +65,7 @@ export function createPagedList(
           value: values[name],
           placeholder: label,
           "aria-label": label,
-          input: (event) => setValue(event.target.value),
+          [inputEvent]: (event) => setValue(event.target.value),
         });
   }
 

@@ -65,6 +65,11 @@ function createJobSummary(detail, revisions) {
     Type: job.type,
     Version: job.version,
     Priority: job.priority,
+    Labels:
+      job.labels &&
+      Object.entries(job.labels)
+        .map(([key, value]) => `${key}=${value}`)
+        .join(", "),
     Resources: `${definition.resources.cpu} CPU, ${definition.resources.memory}`,
     Submitted: formatDateTime(job.updated_at),
     Finished: formatDateTime(detail.finished_at),

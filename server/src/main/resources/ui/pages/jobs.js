@@ -28,6 +28,7 @@ export function createJobsPage(context) {
     filters: [
       { name: "search", label: "Name contains" },
       { name: "prefix", label: "Name starts with" },
+      { name: "selector", label: "Labels, such as team=maps", inputEvent: "change" },
       { name: "namespace", label: "Any namespace", options: [], fetchOptions: fetchNamespaceNames },
       { name: "status", label: "Any status", options: JOB_STATUSES },
       { name: "type", label: "Any type", options: ["service", "batch", "system"] },

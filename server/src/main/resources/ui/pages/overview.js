@@ -38,6 +38,7 @@ function createServerTable(cluster, repairs) {
   const columns = [
     { title: "Server", render: (server) => server.id },
     { title: "Address", render: (server) => `${server.host}:${server.http_port}` },
+    { title: "Site", render: (server) => server.site },
     { title: "Role", render: (server) => createBadge(server.role) },
     { title: "Status", render: (server) => createBadge(getServerStatus(server)) },
     {

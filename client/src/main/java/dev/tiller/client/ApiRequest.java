@@ -62,6 +62,14 @@ public final class ApiRequest<T> {
     return keepsDigests ? withParameter("keep_digests", true) : this;
   }
 
+  /**
+   * For a list of jobs or tasks: only those whose job's labels match, such as {@code
+   * team=maps,tier!=db}. Null changes nothing.
+   */
+  public ApiRequest<T> withSelector(@Nullable String selector) {
+    return withParameter("selector", selector);
+  }
+
   /** Replaces the random key, so that a write whose outcome is unknown can be repeated safely. */
   public ApiRequest<T> withIdempotencyKey(String key) {
     return withOptions(

@@ -460,7 +460,8 @@ class DispatcherTest {
       boolean linearizable = hasQuorum && server.equals(servers.getLast());
       server.body =
           ApiJson.MAPPER.writeValueAsBytes(
-              new ClusterStatus(1, linearizable, 1, 1, 3, List.of(), 0, 0L, 0, 0, 0, false, null));
+              new ClusterStatus(
+                  1, linearizable, 1, 1, 3, List.of(), 0, 0L, 0, 0, 0, false, null, null));
     }
     for (int index = 0; index < servers.size(); index++) {
       var reply = startRequest(Api.getCluster());

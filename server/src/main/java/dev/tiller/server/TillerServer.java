@@ -396,6 +396,11 @@ public final class TillerServer implements AutoCloseable {
     }
 
     @Override
+    public String getSite() {
+      return config.site();
+    }
+
+    @Override
     public int getMaxWorkerConnectionCount() {
       return WorkerConnectionLimit.computeMaxCount(
           ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())

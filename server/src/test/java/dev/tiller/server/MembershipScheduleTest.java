@@ -140,7 +140,8 @@ class MembershipScheduleTest {
               config.dataDirectory(),
               config.tlsDirectory(),
               config.members(),
-              config.maxLeaseMillis()));
+              config.maxLeaseMillis(),
+              config.site()));
       try (var proxy =
           new BlockableProxy(
               new InetSocketAddress(leader.getHost(), leader.getPeerPort()),

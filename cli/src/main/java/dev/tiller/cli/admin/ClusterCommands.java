@@ -27,6 +27,7 @@ import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerConfigFile;
+import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.log.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -73,7 +74,20 @@ public final class ClusterCommands {
         description = DIRECTORY_DESCRIPTION)
     Path directory = Path.of("");
 
+    @Option(
+        names = "--sites",
+        split = ",",
+        paramLabel = "SITE",
+        description = "The site of each server, in the order of the addresses, such as a,a,b,b,c.")
+    List<String> sites = new ArrayList<>();
+
     List<Member> parseMembers() {
+      if (!sites.isEmpty() && sites.size() != addresses.size()) {
+        throw new CommandException(
+            "--sites has %d values for %d servers; give one for each"
+                .formatted(sites.size(), addresses.size()));
+      }
+      sites.forEach(ClusterCommands::checkSite);
       return IntStream.range(0, addresses.size())
           .mapToObj(index -> ServerPorts.parseVoter(index + 1, addresses.get(index)))
           .toList();
@@ -109,6 +123,7 @@ public final class ClusterCommands {
         ClusterInitializer.initializeCluster(
             options.directory, members, ServerConfigFile.parseMaxLease(maxLease)),
         members,
+        options.sites,
         output);
   }
 
@@ -139,6 +154,7 @@ public final class ClusterCommands {
         ClusterInitializer.restoreCluster(
             options.directory, members, backupFile, keyFile, dropSecrets),
         members,
+        options.sites,
         output);
   }
 
@@ -265,6 +281,8 @@ public final class ClusterCommands {
               paramLabel = "DIR",
               description = "Default: server-ID in the cluster directory.")
           @Nullable Path directory,
+      @Option(names = "--site", paramLabel = "SITE", description = "The server's site.")
+          @Nullable String site,
       @Option(
               names = "--non-voter",
               description = "The server plans and serves, but does not vote.")
@@ -272,6 +290,7 @@ public final class ClusterCommands {
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws IOException {
+    checkSite(site);
     Member server =
         ServerPorts.parseVoter(serverId, address).toBuilder().setVoter(!nonVoter).build();
     ClusterStatus cluster = client.execute(Api.getCluster());
@@ -292,6 +311,9 @@ public final class ClusterCommands {
         server,
         members,
         ServerConfigFile.parseMaxLease(cluster.maxLease()));
+    if (site != null) {
+      ServerConfigFile.writeSite(serverDirectory, site);
+    }
     String nextStep =
         members.contains(server)
             ? "; it is already a member"
@@ -413,8 +435,20 @@ public final class ClusterCommands {
         server.getId(), server.getHost(), server.getWorkerPort(), directory.toString());
   }
 
-  private static void finishNewCluster(ClusterFiles files, List<Member> members, Output output)
+  private static void checkSite(@Nullable String site) {
+    if (site != null && !Fields.isName(site)) {
+      throw new CommandException(
+          "site=\"%s\" is not a name of letters, digits, '.', '_' and '-'".formatted(site));
+    }
+  }
+
+  private static void finishNewCluster(
+      ClusterFiles files, List<Member> members, List<String> sites, Output output)
       throws IOException {
+    for (int index = 0; index < sites.size(); index++) {
+      ServerConfigFile.writeSite(
+          files.getServerDirectory(members.get(index).getId()), sites.get(index));
+    }
     Path envFile = files.directory().resolve("env");
     EnvironmentFile.writeFile(envFile, files, members);
     var cluster =

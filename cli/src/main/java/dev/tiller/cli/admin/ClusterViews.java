@@ -18,6 +18,13 @@ final class ClusterViews {
         new Table<ClusterStatus>()
             .addColumn("Quorum", ClusterViews::describeQuorum)
             .addColumn(
+                "At risk",
+                status ->
+                    status.criticalSites() == null
+                        ? null
+                        : "the loss of site %s would end the quorum"
+                            .formatted(String.join(" or ", status.criticalSites())))
+            .addColumn(
                 "Leader",
                 status -> status.leaderId() == null ? "none" : "server " + status.leaderId())
             .addColumn(
@@ -49,6 +56,10 @@ final class ClusterViews {
         new Table<ServerStatus>()
             .addColumn("Id", ServerStatus::id)
             .addColumn("Address", server -> HostAndPort.fromParts(server.host(), server.httpPort()))
+            .addColumnIf(
+                cluster.servers().stream().anyMatch(server -> server.site() != null),
+                "Site",
+                ServerStatus::site)
             .addColumn("Role", ServerStatus::role)
             .addColumn("Applied", ServerStatus::appliedIndex)
             .addColumn("Lag", ServerStatus::lag)

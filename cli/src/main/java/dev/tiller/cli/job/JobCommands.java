@@ -2,9 +2,9 @@ package dev.tiller.cli.job;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tiller.cli.job.JobProgress.Goal;
+import dev.tiller.cli.job.SelectorOption.Target;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
-import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
 import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -98,11 +99,12 @@ public final class JobCommands {
               paramLabel = "STATUS",
               description = "Such as running, blocked or failed.")
           @Nullable JobStatus status,
+      @Mixin SelectorOption selector,
       @Mixin ClientOptions client,
       @Mixin ListOptions list,
       @Mixin Output output) {
     list.printList(
-        Api.listJobs(prefix, type, status),
+        Api.listJobs(prefix, type, status).withSelector(selector.value),
         JobViews.createJobTable(client.hasAllNamespaces()),
         client,
         output);
@@ -138,7 +140,8 @@ public final class JobCommands {
 
   @Command(name = "stop", description = "Stop jobs and wait until their tasks have exited.")
   int stopJobs(
-      @Parameters(paramLabel = "JOB", arity = "1..*") List<String> names,
+      @Parameters(paramLabel = "JOB", arity = "0..*") @Nullable List<String> names,
+      @Mixin SelectorOption selector,
       @Option(names = "--purge", description = "Also delete the jobs and their history.")
           boolean purge,
       @Option(
@@ -153,43 +156,35 @@ public final class JobCommands {
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    var results =
-        client.executeAll(
-            names.stream()
-                .map(name -> force ? Api.forceStopJob(name, purge) : Api.stopJob(name, purge))
-                .toList());
-    int exitCode = ExitCodes.SUCCESS;
-    List<JobChange> changes = new ArrayList<>();
-    for (int index = 0; index < names.size(); index++) {
-      TillerException failure = ClientOptions.getFailure(results.get(index));
-      if (failure == null) {
-        changes.add(results.get(index).join());
-      } else {
-        Output.printProgress("job %s: %s".formatted(names.get(index), failure.getMessage()));
-        exitCode = Math.max(exitCode, Failures.getExitCode(failure));
-      }
-    }
+    List<Target> targets = selector.selectTargets(names, _ -> true, client);
+    var summary = new DeploySummary(targets.size());
+    List<JobChange> changes =
+        changeJobs(
+            targets,
+            name -> force ? Api.forceStopJob(name, purge) : Api.stopJob(name, purge),
+            client,
+            summary);
     output.printResult(
         changes,
         () ->
             changes.stream()
                 .map(change -> describeStop(change, purge))
                 .collect(Collectors.joining()));
-    if (detach || exitCode != ExitCodes.SUCCESS) {
-      return exitCode;
+    if (detach || changes.size() < targets.size()) {
+      return summary.printSummary();
     }
-    return new JobWatcher(client, Goal.STOPPED)
-        .waitForChanges(changes, new DeploySummary(names.size()));
+    return new JobWatcher(client, Goal.STOPPED).waitForChanges(changes, summary);
   }
 
   @Command(name = "delete", description = "Stop and delete jobs, like `job stop --purge --detach`.")
   int deleteJobs(
-      @Parameters(paramLabel = "JOB", arity = "1..*") List<String> names,
+      @Parameters(paramLabel = "JOB", arity = "0..*") @Nullable List<String> names,
+      @Mixin SelectorOption selector,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
     return stopJobs(
-        names, /* purge= */ true, /* force= */ false, /* detach= */ true, client, output);
+        names, selector, /* purge= */ true, /* force= */ false, /* detach= */ true, client, output);
   }
 
   @Command(name = "history", description = "List a job's versions and their differences.")
@@ -218,15 +213,34 @@ public final class JobCommands {
   }
 
   @Command(name = "restart", description = "Replace a job's tasks by a rollout, without a change.")
-  int restartJob(
-      @Parameters(paramLabel = "JOB") String name,
+  int restartJobs(
+      @Parameters(paramLabel = "JOB", arity = "0..1") @Nullable String name,
+      @Mixin SelectorOption selector,
       @Mixin VersionOption expectedVersion,
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    return changeJob(
-        Api.restartJob(name).withExpectedVersion(expectedVersion.value), wait, client, output);
+    if (name != null && selector.value == null) {
+      return changeJob(
+          Api.restartJob(name).withExpectedVersion(expectedVersion.value), wait, client, output);
+    } else if (expectedVersion.value != null) {
+      throw new CommandException("--expected-version applies to one job, given by its name");
+    }
+    List<Target> targets =
+        selector.selectTargets(
+            name == null ? null : List.of(name), JobCommands::isLongRunning, client);
+    var summary = new DeploySummary(targets.size());
+    List<JobChange> changes = changeJobs(targets, Api::restartJob, client, summary);
+    output.printResult(changes, () -> JobViews.renderChanges(changes));
+    return wait.waitForChanges(client, changes, summary);
+  }
+
+  /** A restart by selector neither repeats batch work nor starts a stopped job. */
+  private static boolean isLongRunning(JobSummary job) {
+    return job.type() != JobType.BATCH
+        && job.status() != JobStatus.STOPPING
+        && job.status() != JobStatus.STOPPED;
   }
 
   @Command(name = "promote", description = "Continue a rollout beyond its canaries.")
@@ -288,6 +302,29 @@ public final class JobCommands {
     JobChange change = client.execute(request);
     output.printResult(change, () -> JobViews.renderChanges(List.of(change)));
     return wait.waitForChanges(client, List.of(change), new DeploySummary(1));
+  }
+
+  /** Returns the changes that were saved, and adds the others to {@code summary}. */
+  private static List<JobChange> changeJobs(
+      List<Target> targets,
+      Function<String, ApiRequest<JobChange>> requestForName,
+      ClientOptions client,
+      DeploySummary summary) {
+    var results =
+        client.executeAll(
+            targets.stream().map(target -> target.createRequest(requestForName)).toList());
+    List<JobChange> changes = new ArrayList<>();
+    for (int index = 0; index < targets.size(); index++) {
+      TillerException failure = ClientOptions.getFailure(results.get(index));
+      if (failure == null) {
+        changes.add(results.get(index).join());
+      } else {
+        String description = targets.get(index).formatName() + ": " + failure.getMessage();
+        Output.printProgress("job " + description);
+        summary.addFailure(description, Failures.getExitCode(failure));
+      }
+    }
+    return changes;
   }
 
   private static String describeStop(JobChange change, boolean purge) {

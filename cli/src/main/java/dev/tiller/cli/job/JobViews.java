@@ -55,6 +55,7 @@ final class JobViews {
         .addColumn("Version", JobSummary::version)
         .addColumn("Stable version", _ -> detail.stableVersion())
         .addColumn("Priority", JobSummary::priority)
+        .addColumn("Labels", JobSummary::labels)
         .addColumn("Count", JobSummary::count)
         .addColumn("Tasks", JobProgress::describeTasks)
         .addColumn("Rollout", job -> describeRollout(job.rollout()))

@@ -50,11 +50,12 @@ public final class TaskCommands {
               paramLabel = "STATE",
               description = "starting, running, stopping or stopped.")
           @Nullable TaskState state,
+      @Mixin SelectorOption selector,
       @Mixin ClientOptions client,
       @Mixin ListOptions list,
       @Mixin Output output) {
     list.printList(
-        Api.listTasks(job, worker, state),
+        Api.listTasks(job, worker, state).withSelector(selector.value),
         TaskViews.createTaskTable()
             .addColumnIf(client.hasAllNamespaces(), "Namespace", TaskInfo::namespace),
         client,

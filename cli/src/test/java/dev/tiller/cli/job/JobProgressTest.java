@@ -89,7 +89,8 @@ class JobProgressTest {
             Instant.EPOCH,
             "2 slots keep failing",
             null,
-            "default");
+            "default",
+            null);
 
     assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED))
         .returns(Phase.SUCCEEDED, JobProgress::phase);
@@ -114,7 +115,8 @@ class JobProgressTest {
             Instant.EPOCH,
             null,
             null,
-            "default");
+            "default",
+            null);
 
     assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED))
         .isEqualTo(new JobProgress(Phase.IN_PROGRESS, "1 running, 1 in an unknown state"));
@@ -160,6 +162,7 @@ class JobProgressTest {
         Instant.EPOCH,
         null,
         rebalance,
-        namespace);
+        namespace,
+        null);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param placementsHeld true after a restore or a forced recovery, until every earlier lease has
  *     ended
  * @param maxLease the {@code max_lease} of the latest leader, such as "5m"
+ * @param criticalSites the sites whose loss would end the quorum now; null if there is none
  */
 public record ClusterStatus(
     int serverId,
@@ -28,4 +29,5 @@ public record ClusterStatus(
     @Nullable Integer readyWorkerCount,
     @Nullable Integer repairCount,
     boolean placementsHeld,
-    @Nullable String maxLease) {}
+    @Nullable String maxLease,
+    @Nullable List<String> criticalSites) {}

@@ -49,7 +49,8 @@ public record JobDefinition(
     @Nullable List<Volume> volumes,
     @Nullable List<Command> init,
     @Nullable List<Command> sidecars,
-    @Nullable String namespace) {
+    @Nullable String namespace,
+    @Nullable Map<String, String> labels) {
 
   public static JobDefinitionBuilder builder(String name) {
     return new JobDefinitionBuilder(name);

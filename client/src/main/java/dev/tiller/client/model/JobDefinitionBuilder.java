@@ -44,6 +44,7 @@ public final class JobDefinitionBuilder {
   private @Nullable List<String> dependsOn;
   private @Nullable Map<String, String> secrets;
   private @Nullable List<String> tags;
+  private @Nullable Map<String, String> labels;
   private @Nullable String surgeAfter;
   private @Nullable String shutdownDelay;
   private @Nullable String image;
@@ -174,6 +175,11 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  public JobDefinitionBuilder labels(@Nullable Map<String, String> labels) {
+    this.labels = labels;
+    return this;
+  }
+
   public JobDefinitionBuilder tags(@Nullable List<String> tags) {
     this.tags = tags;
     return this;
@@ -259,6 +265,7 @@ public final class JobDefinitionBuilder {
         volumes,
         init,
         sidecars,
-        namespace);
+        namespace,
+        labels);
   }
 }

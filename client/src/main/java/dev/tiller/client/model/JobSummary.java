@@ -3,6 +3,7 @@ package dev.tiller.client.model;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A job's state. {@code count} is the number of slots; for a system job, those in use. */
@@ -20,7 +21,8 @@ public record JobSummary(
     Instant updatedAt,
     @Nullable String crashLoopReason,
     @Nullable RebalanceProgress rebalance,
-    String namespace) {
+    String namespace,
+    @Nullable Map<String, String> labels) {
 
   /**
    * Counts of tasks by state. {@code healthy} is a subset of {@code running}. {@code completed} and

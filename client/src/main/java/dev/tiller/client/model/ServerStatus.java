@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint a hash of its state at {@code appliedIndex}, in hex
  * @param workerCount workers whose primary connection it holds
  * @param lastFailover the latest change of leader since it started
+ * @param site null if it has none, or has not been heard
  */
 public record ServerStatus(
     int id,
@@ -23,4 +24,5 @@ public record ServerStatus(
     String fingerprint,
     long planCount,
     int workerCount,
-    @Nullable Failover lastFailover) {}
+    @Nullable Failover lastFailover,
+    @Nullable String site) {}

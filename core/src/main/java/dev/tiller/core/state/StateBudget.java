@@ -317,6 +317,7 @@ public final class StateBudget {
         task.getCommandCount()
             + 3L * (task.getEnvCount() + task.getFilesCount() + task.getSecretsCount())
             + spec.getTagsCount()
+            + 3L * spec.getLabelsCount()
             + task.getResources().getPortNamesCount()
             + 3L * task.getResources().getPortMappingsCount()
             + 4L * (task.getArtifactsCount() + task.getVolumesCount())

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  * @param bindAddress the local address of all ports
  * @param members this server and the others to contact until the log holds the membership
  * @param maxLeaseMillis the longest lease that a job may ask for, and the hold of a new epoch
+ * @param site the name that servers which can fail together share, or ""
  */
 public record ServerConfig(
     int serverId,
@@ -24,7 +25,8 @@ public record ServerConfig(
     Path dataDirectory,
     Path tlsDirectory,
     List<Member> members,
-    int maxLeaseMillis) {
+    int maxLeaseMillis,
+    String site) {
   public static final String FILE_NAME = "server.yaml";
 
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}");

@@ -9,6 +9,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
+import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.Units;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
@@ -46,6 +48,7 @@ public final class ServerConfigFile {
   record Document(
       @Nullable Integer version,
       @Nullable Integer serverId,
+      @Nullable String site,
       @Nullable String bindAddress,
       @Nullable String dataDirectory,
       @Nullable String tlsDirectory,
@@ -99,6 +102,7 @@ public final class ServerConfigFile {
             FORMAT_VERSION,
             serverId,
             null,
+            null,
             DEFAULT_DATA_DIRECTORY,
             DEFAULT_TLS_DIRECTORY,
             Units.formatDuration(maxLeaseMillis),
@@ -123,7 +127,15 @@ public final class ServerConfigFile {
         file.resolveSibling(
             Objects.requireNonNullElse(document.tlsDirectory(), DEFAULT_TLS_DIRECTORY)),
         members,
-        parseMaxLease(document.maxLease()));
+        parseMaxLease(document.maxLease()),
+        document.site() == null ? "" : Fields.parseName("site", document.site()));
+  }
+
+  /** Sets {@code site} in the file that {@link #writeConfig} wrote into {@code serverDirectory}. */
+  public static void writeSite(Path serverDirectory, String site) throws IOException {
+    Path file = serverDirectory.resolve(ServerConfig.FILE_NAME);
+    var document = (ObjectNode) MAPPER.readTree(TextFiles.readText(file));
+    PrivateFiles.writeString(file, MAPPER.writeValueAsString(document.put("site", site)));
   }
 
   /** Returns the default if {@code text} is null. */

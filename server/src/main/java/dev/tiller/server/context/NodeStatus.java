@@ -2,6 +2,7 @@ package dev.tiller.server.context;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.PeerStatus;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,12 @@ public record NodeStatus(
    * @param silentMillis the time since its latest message
    */
   public record Server(
-      Member member, @Nullable PeerStatus status, boolean responsive, long silentMillis) {}
+      Member member, @Nullable PeerStatus status, boolean responsive, long silentMillis) {
+    /** Returns "" if the member has no site, or has sent no status. */
+    public String getSite() {
+      return status == null ? "" : status.getSite();
+    }
+  }
 
   public boolean isServing() {
     return unavailableReason.isEmpty();
@@ -37,6 +43,18 @@ public record NodeStatus(
 
   public boolean isMember(int memberId) {
     return servers.stream().anyMatch(server -> server.member().getId() == memberId);
+  }
+
+  /** Returns the sorted sites without which the responsive voters would be no majority. */
+  public List<String> listCriticalSites() {
+    List<Server> voters = servers.stream().filter(server -> server.member().getVoter()).toList();
+    List<String> sites = voters.stream().filter(Server::responsive).map(Server::getSite).toList();
+    return sites.stream()
+        .filter(site -> !site.isEmpty())
+        .distinct()
+        .filter(site -> 2 * (sites.size() - Collections.frequency(sites, site)) <= voters.size())
+        .sorted()
+        .toList();
   }
 
   /** Returns this status unchanged without a quorum, or if {@code newTerm} is outdated. */

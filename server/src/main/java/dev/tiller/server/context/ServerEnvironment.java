@@ -104,6 +104,11 @@ public interface ServerEnvironment {
   /** Returns this server's {@code max_lease}. */
   int getMaxLeaseMillis();
 
+  /** Returns this server's {@code site}, or "" if it has none. */
+  default String getSite() {
+    return "";
+  }
+
   /** Returns how many connections of workers this server can hold. It is constant. */
   int getMaxWorkerConnectionCount();
 

@@ -63,6 +63,7 @@ public final class JobSpecFormatter {
         .lease(formatDuration(task.getLeaseMs()))
         .files(omitEmpty(task.getFilesList().stream().map(JobSpecFormatter::formatFile).toList()))
         .secrets(task.getSecretsCount() == 0 ? null : formatSecrets(task.getSecretsList()))
+        .labels(Labels.formatLabels(spec))
         .tags(omitEmpty(spec.getTagsList()))
         .stopSignal(spec.getUsesImageStopSignal() ? null : task.getStopSignal())
         .stopTimeout(formatDuration(task.getStopTimeoutMs()))

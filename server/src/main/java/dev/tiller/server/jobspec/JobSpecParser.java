@@ -72,6 +72,7 @@ public final class JobSpecParser {
             .setPlacement(PlacementParser.parsePlacement(job, task))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))
+            .addAllLabels(Labels.parseLabels(job.labels()))
             .addAllTags(Fields.parseSet("tags", job.tags(), 32, Fields::parseName))
             .setMaxUnavailable(
                 parseInteger("max_unavailable", job.maxUnavailable(), 1, 1, MAX_TASK_COUNT));

@@ -156,6 +156,10 @@ public final class ServerMetrics implements AutoCloseable {
     registerGauge(
         "responsive.voters", "Voting members that this server hears from", () -> countVoters(true));
     registerGauge(
+        "critical.sites",
+        "Sites whose loss would end the quorum",
+        () -> node.getStatus().listCriticalSites().size());
+    registerGauge(
         "applied.index",
         "The last log index that this server applied",
         () -> readOwnStatus().getAppliedIndex());

@@ -436,6 +436,7 @@ final class PeerProtocol {
             .setWallTimeMs(context.environment().readWallMillis())
             .setSupportedFeatureLevel(FeatureLevels.SUPPORTED)
             .setStateBudgetBytes(stateBudgetBytes)
+            .setSite(context.environment().getSite())
             .setPlanCount(context.counters().plans.sum())
             .setPrimaryWorkerCount(gateway.getPrimaryWorkerCount());
     FailoverPhases failover = failoverTimer.findLatestFailover();

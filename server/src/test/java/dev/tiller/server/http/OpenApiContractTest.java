@@ -186,7 +186,7 @@ class OpenApiContractTest {
           client.updateBaseUri(arguments[0]);
           var api = new DefaultApi(client);
           var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, null, null, "key", null);
-          var job = api.listJobs("generated", null, null, null, 10L, null, null).getItems().getFirst();
+          var job = api.listJobs("generated", null, null, null, null, 10L, null, null).getItems().getFirst();
           IO.println(change.getOutcome() + " " + job.getName() + " " + api.getJob("generated", null).getDefinition().getLease());
         }
         """);

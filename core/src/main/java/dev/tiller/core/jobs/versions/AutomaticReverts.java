@@ -177,6 +177,10 @@ public final class AutomaticReverts {
       copyChange(before.getShutdownDelayMs(), after.getShutdownDelayMs(), spec::setShutdownDelayMs);
       copyChange(
           before.getTagsList(), after.getTagsList(), tags -> spec.clearTags().addAllTags(tags));
+      copyChange(
+          before.getLabelsList(),
+          after.getLabelsList(),
+          labels -> spec.clearLabels().addAllLabels(labels));
     }
   }
 

@@ -51,7 +51,8 @@ public final class JobReadEndpoints {
   public List<Route> createRoutes() {
     return List.of(
         Route.defineRoute("GET", "/v1/jobs", READ, "listJobs", "List jobs by name")
-            .withParameters(NameFilter.PREFIX, TYPE, STATUS, NameFilter.SEARCH)
+            .withParameters(
+                NameFilter.PREFIX, TYPE, STATUS, NameFilter.SEARCH, LabelFilter.SELECTOR)
             .buildPaged(JobSummary.class, JobReadEndpoints::listJobs),
         Route.defineRoute(
                 "GET", "/v1/jobs/{name}", READ, "getJob", "Get a job's state and definition")
@@ -86,6 +87,7 @@ public final class JobReadEndpoints {
   private static CompletableFuture<Page<JobSummary>> listJobs(Exchange exchange) {
     var paging = new Paging(exchange);
     NameFilter names = NameFilter.parse(exchange);
+    LabelFilter labels = LabelFilter.parse(exchange);
     Predicate<String> inScope = exchange.getScope().createListFilter();
     JobType type = exchange.findParameter(TYPE);
     JobStatus status = exchange.findParameter(STATUS);
@@ -93,7 +95,7 @@ public final class JobReadEndpoints {
       Stream<JobState> jobs =
           Streams.stream(state.getJobs())
               .filter(job -> inScope.test(job.name()) && job.isVisible())
-              .filter(job -> names.matchesJobName(job.name()))
+              .filter(job -> names.matchesJobName(job.name()) && labels.matchesJob(job))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
               .filter(job -> status == null || matchesStatus(state, job, status));
       return paging.selectByName(

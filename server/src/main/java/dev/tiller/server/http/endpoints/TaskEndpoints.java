@@ -112,7 +112,7 @@ public final class TaskEndpoints {
                 READ,
                 "listTasks",
                 "List live and recently stopped tasks, by id")
-            .withParameters(JOB, WORKER, STATE, NEWEST_FIRST)
+            .withParameters(JOB, WORKER, STATE, NEWEST_FIRST, LabelFilter.SELECTOR)
             .buildPaged(
                 TaskInfo.class,
                 exchange ->
@@ -138,6 +138,7 @@ public final class TaskEndpoints {
     var paging = new Paging(exchange);
     String workerName = exchange.findParameter(WORKER);
     TaskState taskState = exchange.findParameter(STATE);
+    LabelFilter labels = LabelFilter.parse(exchange);
     int sign = exchange.getParameter(NEWEST_FIRST, false) ? -1 : 1;
     Visibility visibility = exchange.getVisibility();
     Predicate<String> inScope = exchange.getScope().createListFilter();
@@ -163,7 +164,9 @@ public final class TaskEndpoints {
                               .isTaskPermitted(state, task.jobName(), task.getId())
                           && (includePurged || !isOfPurgedJob(state, task))
                           && (worker == null || task.isOnWorker(worker))
-                          && (taskState == null || task.getState() == taskState));
+                          && (taskState == null || task.getState() == taskState)
+                          && (labels.selector() == null
+                              || labels.matchesJob(state.findJob(task.jobName()))));
           Set<String> verifiedJobNames = new HashSet<>();
           if (jobName != null) {
             JobVerifier.verifyJob(state, jobName, verifiedJobNames);

@@ -36,6 +36,7 @@ public final class ClusterViews {
             .orElse(0);
     List<WorkerState> workers = state.getWorkers().toList();
     int maxLeaseMillis = state.getClusterInfo().getMaxLeaseMs();
+    List<String> criticalSites = node.listCriticalSites();
     boolean known = linearizable || isRecent;
     return new ClusterStatus(
         node.serverId(),
@@ -55,7 +56,8 @@ public final class ClusterViews {
             : null,
         known ? state.getIncidents().size() : null,
         state.getClusterInfo().getHoldMs() > 0,
-        maxLeaseMillis == 0 ? null : Units.formatDuration(maxLeaseMillis));
+        maxLeaseMillis == 0 ? null : Units.formatDuration(maxLeaseMillis),
+        criticalSites.isEmpty() ? null : criticalSites);
   }
 
   public static Repair renderRepair(Incident incident) {
@@ -93,7 +95,8 @@ public final class ClusterViews {
         HexFormat.of().toHexDigits(status.getFingerprint()),
         status.getPlanCount(),
         status.getPrimaryWorkerCount(),
-        status.hasLastFailover() ? renderFailover(status.getLastFailover()) : null);
+        status.hasLastFailover() ? renderFailover(status.getLastFailover()) : null,
+        emptyToNull(server.getSite()));
   }
 
   private static Failover renderFailover(FailoverPhases phases) {

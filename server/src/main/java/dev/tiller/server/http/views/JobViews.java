@@ -35,6 +35,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.jobspec.JobSpecFormatter;
+import dev.tiller.server.jobspec.Labels;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +102,8 @@ public final class JobViews {
         job.record().getRebalanceSequence() != 0 && !job.record().getStopped()
             ? renderRebalance(state, job)
             : null,
-        Namespaces.getNamespace(job.name()));
+        Namespaces.getNamespace(job.name()),
+        Labels.formatLabels(spec));
   }
 
   /** Returns the cost of {@link #renderDetail}, in rendered records. */
