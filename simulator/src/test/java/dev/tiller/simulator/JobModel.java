@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import java.util.function.Function;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import dev.tiller.core.model.Command;
@@ -49,6 +50,10 @@ final class JobModel {
       return specsByVersion.get(version);
     }
 
+    boolean forbidsTypeOf(JobSpec spec, Job record) {
+      return !stopped && record.getFinishedAtMs() == 0 && spec.getType() != getSpec().getType();
+    }
+
     boolean isUnknownVersion(long number) {
       return number > 0 && number <= lastUnknownVersion;
     }
@@ -73,13 +78,11 @@ final class JobModel {
       JobSpec.Builder spec = specsByVersion.get(restoredVersion).toBuilder();
       Set<Integer> counts = new HashSet<>(Set.of(spec.getCount()));
       for (long number = restoredVersion + 1;
-          number <= version && spec.getType() == getSpec().getType();
+          number <= version;
           number++) {
         JobSpec before = specsByVersion.get(number - 1);
         JobSpec after = specsByVersion.get(number);
-        if (after.getType() != spec.getType()) {
-          continue;
-        }
+        
         if (JobSpecs.computeRevision(before, 0) == JobSpecs.computeRevision(after, 0)) {
           if (before.getCount() != after.getCount()) {
             counts.clear();
@@ -150,10 +153,8 @@ final class JobModel {
                   .filter(later -> later.getIdempotencyRecordsCount() > 0)
                   .limit(1)
                   .anyMatch(later -> isRevertOf(later, write));
-          JobState old = before.findJob(write.getName());
-          Job record =
-              recordsByName.getOrDefault(
-                  write.getName(), old == null ? Job.getDefaultInstance() : old.record());
+          Job record = recordsByName.getOrDefault(write.getName(), getRecord(before, write.getName()));
+ checkType(write, record);
           followWrite(transaction, write, byUser, record, entry.getProposedAtMs());
           recordsByName.put(
               write.getName(),
@@ -165,12 +166,28 @@ final class JobModel {
       for (IdempotencyRecord record : transaction.getIdempotencyRecordsList()) {
         Clients.Write write = clients.findWrite(record.getKey());
         if (write != null && record.getResult().getCode() != Code.PREDECESSOR_UNKNOWN) {
-          changedNames.add(followCommand(write.command, record.getResult()));
+          Function<String, Job> getRecord =
+              name -> recordsByName.getOrDefault(name, getRecord(before, name));
+          changedNames.add(followCommand(write.command, record.getResult(), getRecord));
         }
       }
     }
     changedNames.removeAll(damagedNames);
     changedNames.forEach(name -> checkJob(name, after.findVisibleJob(name)));
+  }
+
+  private static Job getRecord(ClusterState state, String name) {
+    JobState job = state.findJob(name);
+    return job == null ? Job.getDefaultInstance() : job.record();
+  }
+
+  private void checkType(JobWrite write, Job oldRecord) {
+    ExpectedJob job = jobs.get(write.getName());
+    if (job != null
+        && write.getPutVersionsCount() > 0
+        && job.forbidsTypeOf(write.getPutVersions(0).getSpec(), oldRecord)) {
+      throw new Violation("the type of the live job=%s has changed", write.getName());
+    }
   }
 
   private boolean isRevertOf(Transaction transaction, JobWrite jobWrite) {
@@ -225,7 +242,7 @@ final class JobModel {
   }
 
   /** Returns the name of the job that {@code command} concerns, or an empty string. */
-  private String followCommand(Command command, CommandResult result) {
+  private String followCommand(Command command, CommandResult result, Function<String, Job> getRecord) {
     String name =
         command.getPutJob().getSpec().getName()
             + command.getScaleJob().getName()
@@ -242,7 +259,7 @@ final class JobModel {
     } else if (name.isEmpty() || damagedNames.contains(name)) {
       return name;
     } else {
-      checkResultCode(name, command, result);
+      checkResultCode(name, command, result, getRecord.apply(name));
     }
     if (result.getCode() == Code.APPLIED) {
       applyCommand(name, command, result);
@@ -250,7 +267,7 @@ final class JobModel {
     return name;
   }
 
-  private void checkResultCode(String name, Command command, CommandResult result) {
+  private void checkResultCode(String name, Command command, CommandResult result, Job record) {
     ExpectedJob job = jobs.get(name);
     long revertVersion = command.getRevertJob().getVersion();
     PutJob put = command.getPutJob();
@@ -276,7 +293,12 @@ final class JobModel {
               job == null
                   ? command.hasRevertJob() || command.hasScaleJob()
                   : command.hasRevertJob() && !job.mustRetainVersion(revertVersion);
-          case CONFLICT -> conflicts || (job != null && job.stopped && command.hasScaleJob());
+          case CONFLICT -> conflicts || (job != null && switch (command.getKindCase()) {
+ case SCALE_JOB -> job.stopped;
+ case PUT_JOB -> job.forbidsTypeOf(put.getSpec(), record);
+ case REVERT_JOB -> job.isUnknownVersion(revertVersion) || job.forbidsTypeOf(job.specsByVersion.getOrDefault(revertVersion, job.getSpec()), record);
+ default -> false;
+ });
           case INVALID ->
               switch (command.getKindCase()) {
                 case PUT_JOB -> mayDependOn(put.getSpec(), name);

@@ -197,19 +197,14 @@ final class LogChecker {
             && old.getTask().getRevision() != task.getRevision()
             && wallMillis < worker.worker().getDrainDeadlineAtMs()
             && isProven(job, slots, task.getRevision());
-    // Until the promotion, a former service's slot restarts the version that it ran, on any worker.
-    boolean restartsServiceTask =
-        spec.getType() == JobType.SERVICE
-            && !job.record().getRollout().getPromoted()
-            && old != null
-            && old.getLastEnd().getRevision() == task.getRevision();
+    
     if (job.record().getStopped()
         || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
         || !Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
         || (job.getSpec().getType() == JobType.SYSTEM
             && slot.getIndex() != worker.id()
-            && !restartsServiceTask)
+            )
         || (sharesWorker && Placements.requiresDistinctHosts(spec))) {
       throw new Violation(
           "taskId=%d of job=%s must not be placed on workerId=%d",

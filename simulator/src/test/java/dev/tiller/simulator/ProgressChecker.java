@@ -324,8 +324,7 @@ final class ProgressChecker {
         fallback != null
             && isRolloutHeld(job)
             && fallback.version().getRevision() != job.getCurrentVersion().getRevision()
-            && (fallback.version().getSpec().getType() == spec.getType()
-                || !job.record().getRollout().getPromoted());
+            ;
     // A held system job also keeps the slots that only the fallback version asks for.
     Set<Integer> checkedIndexes = new TreeSet<>(indexes);
     if (system && usesFallback) {
@@ -343,11 +342,8 @@ final class ProgressChecker {
       boolean fits;
       if (!usesFallback || (indexes.contains(index) && keepsNewVersion(job, slot))) {
         fits = fitsAny(job, spec, ownWorkers);
-      } else if (mayStartFallback(job, fallback, slot, ownWorkers)) {
-        JobSpec fallbackSpec = fallback.version().getSpec();
-        fits =
-            fitsAny(
-                job, fallbackSpec, fallbackSpec.getType() == JobType.SYSTEM ? ownWorkers : workers);
+      } else if (mayStartFallback(job, fallback, ownWorkers)) {
+        fits = fitsAny(job, fallback.version().getSpec(), ownWorkers);
       } else {
         continue;
       }
@@ -384,7 +380,7 @@ final class ProgressChecker {
         && workers.stream().noneMatch(worker -> isEligible(worker, spec))
         && (fallback == null
             || !fallback.startsTasks()
-            || fallback.version().getSpec().getType() != JobType.SYSTEM
+            
             || workers.stream()
                 .noneMatch(worker -> isEligible(worker, fallback.version().getSpec())));
   }
@@ -401,18 +397,11 @@ final class ProgressChecker {
     return slot.getLastEnd().getReason() == StopReason.UPDATED && rollout.getPromoted();
   }
 
-  private boolean mayStartFallback(
-      JobState job, Fallback fallback, Slot slot, List<WorkerState> ownWorkers) {
-    JobVersion version = fallback.version();
-    if (!fallback.startsTasks() || job.getSpec().getType() != JobType.SYSTEM) {
-      return fallback.startsTasks();
-    }
-    // A former service restarts only the slots that ran it.
-    return version.getSpec().getType() == JobType.SYSTEM
-        ? ownWorkers.stream().anyMatch(worker -> isEligible(worker, version.getSpec()))
-        : slot != null
-            && slot.getLastEnd().getRevision() == version.getRevision()
-            && slot.getLastEnd().getReason() != StopReason.SCALED_DOWN;
+  private boolean mayStartFallback(JobState job, Fallback fallback, List<WorkerState> ownWorkers) {
+    return fallback.startsTasks()
+        && (job.getSpec().getType() != JobType.SYSTEM
+            || ownWorkers.stream()
+                .anyMatch(worker -> isEligible(worker, fallback.version().getSpec())));
   }
 
   /** Returns whether the slot has completed, or has used up its attempts. */

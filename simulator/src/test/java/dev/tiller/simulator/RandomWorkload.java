@@ -113,7 +113,13 @@ final class RandomWorkload {
       case 13 -> Jobs.drainWorker(workerName, false, 0);
       case 14 ->
           Command.newBuilder().setRemoveWorker(RemoveWorker.newBuilder().setName(workerName));
-      default -> Jobs.putJob(drawUpdate(name));
+      // A user whose change of type was refused stops the job, or no later update would apply.
+      default ->
+          job != null
+                  && !job.record().getStopped()
+                  && job.getSpec().getType() != lastSpecs.get(name).getType()
+              ? Jobs.stopJob(name, false)
+              : Jobs.putJob(drawUpdate(name));
     };
   }
 

@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param active false if the job is to have no task
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
- * @param stable the stable version until the rollout has succeeded, otherwise {@code target}. One
- *     of another type counts only until the rollout is promoted; see {@link #convertType}.
+ * @param stable the stable version until the rollout has succeeded, otherwise {@code target}. 
  */
 public record JobGoal(
     JobState job,
@@ -58,24 +57,12 @@ public record JobGoal(
             : null;
     JobVersion stable =
         stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
-            ? withPriority(convertType(stored, spec.getType()), spec.getPriority())
+            ? withPriority(stored, spec.getPriority())
             : target;
     return new JobGoal(
         job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
   }
 
-  /**
-   * Gives {@code version} the job's current {@code type}, unless it is a service's. Those slots
-   * keep starting on any worker, because their indexes need not be the ids of workers. A system job
-   * cannot pin a slot, so a version with a volume is always converted.
-   */
-  private static JobVersion convertType(JobVersion version, JobType type) {
-    JobSpec spec = version.getSpec();
-    return spec.getType() == type
-            || (spec.getType() == JobType.SERVICE && !Volumes.hasSlotVolume(spec))
-        ? version
-        : version.toBuilder().setSpec(version.getSpec().toBuilder().setType(type)).build();
-  }
 
   /** A job has one priority, the current one. With another it could preempt its own tasks. */
   private static JobVersion withPriority(JobVersion version, int priority) {
@@ -112,37 +99,24 @@ public record JobGoal(
     return !job.record().getRollout().getPromoted() && isHeld();
   }
 
-  /** Returns whether the target is a system job and {@link #stable} was submitted as a service. */
-  public boolean isFormerService() {
-    JobVersion stored =
-        strategy.hasSlotPerWorker() && isHeld() ? job.findVersion(stable.getVersion()) : null;
-    return stored != null && stored.getSpec().getType() != JobType.SYSTEM;
-  }
 
-  /** Returns whether the empty slots outside the canaries stay empty until the promotion. */
+  /**
+   * Returns whether the empty slots outside the canaries stay empty until the promotion. Only a
+   * rollout that version 0.3.0 began can have versions of two types.
+   */
   public boolean isFallbackDisabled() {
-    return isHeld() && job.record().getRollout().getFallbackDisabled();
+    return isHeld()
+        && (job.record().getRollout().getFallbackDisabled()
+            || fallback.getSpec().getType() != getSpec().getType());
   }
 
   /** Returns whether the empty slot {@code index} may start {@link #stable}. */
   boolean mayStartStableVersion(ClusterState state, int index, @Nullable Slot slot) {
-    if (isFallbackDisabled()) {
-      return false;
-    }
-    // A former service only replaces the tasks that it had, or it would run on every worker.
-    if (isFormerService()
-        && (slot == null
-            || slot.getLastEnd().getRevision() != stable.getRevision()
-            || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN)) {
-      return false;
-    }
-    return !isBoundToWorker(stable) || strategy.isRegular(state, stable.getSpec(), index, slot);
+    return !isFallbackDisabled()
+        && (!strategy.hasSlotPerWorker()
+            || strategy.isRegular(state, stable.getSpec(), index, slot));
   }
 
-  /** Returns whether a slot starts {@code version} only on the worker whose id is its index. */
-  boolean isBoundToWorker(JobVersion version) {
-    return version.getSpec().getType() == JobType.SYSTEM;
-  }
 
   /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */
   public boolean isTargetUnproven() {
@@ -197,10 +171,8 @@ public record JobGoal(
     return Volumes.hasSlotVolume(getSpec()) || Volumes.hasSlotVolume(stable.getSpec());
   }
 
-  /** Returns the worker on which an empty slot stays if {@code version} fits there, or -1. */
-  public int findOwnWorkerId(
-      ClusterState state, int index, @Nullable Slot slot, JobVersion version) {
-    if (isBoundToWorker(version)) {
+  /** Returns the worker on which an empty slot stays if its task fits there, or -1. */
+  public int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot) { if (strategy.hasSlotPerWorker()) {
       return index;
     }
     if (slot != null && isPinned(slot)) {

@@ -9,7 +9,7 @@ import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.MoveDestinations;
-import dev.tiller.core.jobs.perworker.BlockingTasks;
+
 import dev.tiller.core.jobs.perworker.SystemVolumes;
 import dev.tiller.core.jobs.repair.JobRepair;
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
@@ -155,7 +155,7 @@ public final class Reconciler {
     SlotClassifier classifier = createClassifier(goal, tracked);
     var edit = new JobEdit(proposed, goal, tracked, placements);
     var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
-    if (goal.isBoundToWorker(goal.getVacancyVersion(table.getFirstVacancyFlag()))) {
+    if (goal.strategy().hasSlotPerWorker()) {
       decisions.fillWorkerSlots(classifier, workerIds);
     } else {
       // Only a current table tells which extra slots are needed.
@@ -300,14 +300,10 @@ public final class Reconciler {
 
   private void alternateVersions(JobGoal goal, SlotTable table) {
     String name = goal.job().name();
-    boolean keepsSelection =
-        goal.isFormerService()
-            && table
-                .streamIndexes(SlotFlag.SELECTED_CANARY)
-                .anyMatch(new BlockingTasks(proposed, goal, table)::isWorkerReserved);
+    
     long delayMillis =
         table.canaries.alternateVersions(
-            goal, proposed.getNowNanos(), placements.isAwaitingVictims(name), keepsSelection);
+            goal, proposed.getNowNanos(), placements.isAwaitingVictims(name));
     if (delayMillis == 0) {
       queue.markDirty(name);
     } else if (delayMillis != Long.MAX_VALUE) {

@@ -20,7 +20,7 @@ import static dev.tiller.core.jobs.SlotFlag.LOCAL_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.MISPLACED;
 import static dev.tiller.core.jobs.SlotFlag.MOVING;
 import static dev.tiller.core.jobs.SlotFlag.OBSOLETE;
-import static dev.tiller.core.jobs.SlotFlag.ON_OTHER_WORKER;
+
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
 import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
@@ -247,10 +247,7 @@ public final class SlotClassifier {
   }
 
   private long classifyPosition(int index, Task task) {
-    if (strategy.hasSlotPerWorker()) {
-      return ON_OTHER_WORKER.maskIf(task.getWorkerId() != index);
-    }
-    return Slots.isStopping(task)
+    return strategy.hasSlotPerWorker() || Slots.isStopping(task)
         ? 0
         : EXTRA_UNMARKED.maskIf(task.getExtra() != goal.isExtra(index))
             | UPDATE_BEGUN.maskIf(
@@ -476,7 +473,7 @@ public final class SlotClassifier {
 
   private long classifyActiveTask(
       int index, Task task, @Nullable WorkerState worker, boolean reachable) {
-    // While the job was a service, a system revision may have started on another slot's worker.
+    // In a change of type from version 0.3.0, a system revision may be on another slot's worker.
     boolean isTarget =
         task.getRevision() == inputs.targetRevision()
             && !(strategy.hasSlotPerWorker() && task.getWorkerId() != index);
@@ -591,7 +588,7 @@ public final class SlotClassifier {
       return SlotFlag.VOLUME_MISSING.mask;
     }
     return (version.getRevision() == inputs.targetRevision() ? TARGET_VACANCY : STABLE_VACANCY).mask
-        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot, version) >= 0);
+        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot) >= 0);
   }
 
   private boolean isInRollout(TaskEnd end) {

@@ -10,7 +10,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.MoveDestinations;
 import dev.tiller.core.jobs.counted.SlotReservations;
-import dev.tiller.core.jobs.perworker.BlockingTasks;
+
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
@@ -37,11 +37,6 @@ final class SlotDecisions {
   /** By this time a vacancy has a worker, or its job is blocked. */
   private static final int PLANNING_MILLIS = 100;
 
-  private static final int BLOCKING_TASK_POLL_MILLIS = 1_000;
-
-  /** With one of these, a slot has yet to show whether its task becomes healthy. */
-  private static final long UNSETTLED_FLAGS =
-      SlotFlag.createMask(SlotFlag.STARTING, SlotFlag.BACKING_OFF, SlotFlag.LOCAL_VACANCY);
 
   private final ProposedState proposed;
   private final JobQueue queue;
@@ -224,9 +219,7 @@ final class SlotDecisions {
         updateUnlessDeferred);
     forEachSlot(SlotFlag.EXTRA_OUTDATED, Integer.MAX_VALUE, budget::allowsExtraUpdate, updateTask);
     forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateUnlessDeferred);
-    if (table.getCount(SlotFlag.ON_OTHER_WORKER) > 0) {
-      stopBlockingTasks();
-    }
+    
   }
 
   /**
@@ -274,23 +267,6 @@ final class SlotDecisions {
             .anyMatch(index -> !table.hasFlag(index, SlotFlag.UPDATE_DEFERRED));
   }
 
-  /** Stops {@link BlockingTasks} if nothing else can advance the rollout. */
-  private void stopBlockingTasks() {
-    var blockingTasks = new BlockingTasks(proposed, goal, table);
-    if (table.hasAny(UNSETTLED_FLAGS) || !blockingTasks.hasRolloutVacancy()) {
-      return;
-    }
-    // The end of another job's task causes no pass, but may let the target version fit.
-    queue.markDirtyAfter(goal.job().name(), BLOCKING_TASK_POLL_MILLIS);
-    if (edit.hasEdits()) {
-      return;
-    }
-    // A slot whose task stops as UPDATED would count as a canary.
-    StopReason reason = goal.isLimitedToCanaries() ? StopReason.REBALANCED : StopReason.UPDATED;
-    blockingTasks.selectSlotsToStop(edit.getPlacements()).stream()
-        .limit(JobEdit.MAX_SLOT_COUNT)
-        .forEach(slot -> edit.stopTask(getSlot(slot.getIndex()), reason));
-  }
 
   /**
    * Starts the tasks that need no search for a worker, in at most {@code vacancyLimit} vacancies.
@@ -303,17 +279,6 @@ final class SlotDecisions {
             clearFlag(slot.getIndex(), SlotFlag.REPLACEABLE);
           }
         });
-    if (goal.isFormerService()) {
-      // The job requests workers for a blocking task that has ended, so no offer reaches the
-      // canary.
-      table
-          .streamIndexes(SlotFlag.UPDATE_BEGUN)
-          .filter(index ->
-              table.hasFlag(index, SlotFlag.TARGET_VACANCY)
-                  && !table.hasFlag(index, SlotFlag.LOCAL_VACANCY)
-                  && !edit.isFull())
-          .forEach(this::startOnOwnWorker);
-    }
     for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0), count = 0;
         index >= 0 && count < vacancyLimit && !edit.isFull();
         count++, index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {
@@ -372,7 +337,7 @@ final class SlotDecisions {
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;
         if (offered.remove(
-            goal.findOwnWorkerId(proposed.getState(), index, slot, getVacancyVersion(index)))) {
+            goal.findOwnWorkerId(proposed.getState(), index, slot))) {
           startOnOwnWorker(index);
         }
       }
@@ -443,7 +408,7 @@ final class SlotDecisions {
 
   private boolean startOnOwnWorker(int index) {
     Slot slot = goal.job().slots().get(index);
-    int workerId = goal.findOwnWorkerId(proposed.getState(), index, slot, getVacancyVersion(index));
+    int workerId = goal.findOwnWorkerId(proposed.getState(), index, slot);
     if (!edit.mustLeave(slot, workerId)
         && edit.startTask(index, getVacancyVersion(index), workerId)) {
       return true;

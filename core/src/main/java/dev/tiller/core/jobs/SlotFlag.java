@@ -64,8 +64,7 @@ public enum SlotFlag {
   UNPLACEABLE,
   /** The target revision has failed on its worker, for which the job has no stable version. */
   FAILED_ON_NEW_WORKER,
-  /** Its task is from before a change of the job's type, and is on another slot's worker. */
-  ON_OTHER_WORKER,
+  
 
   // Slots from count up.
   EXTRA_AVAILABLE,

@@ -2,7 +2,7 @@ package dev.tiller.core.jobs;
 
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.counted.SlotReservations;
-import dev.tiller.core.jobs.perworker.BlockingTasks;
+
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Slot;
@@ -59,7 +59,7 @@ final class WorkerRequests {
     if (!isPinned) {
       avoidedWorkerIds.addAll(reservations.listWorkersOfRemovedSlots(spec));
     }
-    var blockingTasks = new BlockingTasks(proposed, goal, table);
+    
     return new WorkerRequest(
         goal.job().name(),
         isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
@@ -68,12 +68,10 @@ final class WorkerRequests {
         failedWorkerIds,
         hasVacatedWorker,
         isPinned,
-        goal.isBoundToWorker(goal.getVacancyVersion(flag))
+        goal.strategy().hasSlotPerWorker()
             ? workerId -> table.hasFlag(workerId, flag)
             : workerId ->
-                isPinned
-                    || (reservations.acceptsWorker(workerId, spec)
-                        && !blockingTasks.isWorkerReserved(workerId)),
+                isPinned || reservations.acceptsWorker(workerId, spec),
         isPinned ? "" : reservations.describeReservations());
   }
 

@@ -139,17 +139,6 @@ public final class PlacementQueue implements PlacementRequests {
         || offerDispatcher.hasPendingOffer(worker, rank);
   }
 
-  @Override
-  public boolean hasCompetingJob(JobState job, WorkerState worker, WorkerUsage free) {
-    return waitingJobs.hasBlockedJob(
-        worker,
-        other ->
-            !other.name.equals(job.name())
-                && other.request.spec().getPriority() >= job.getSpec().getPriority()
-                && Fit.coversDemand(free, other.demand)
-                && Fit.matchesPlacement(
-                    worker, JobSpecs.getEffectivePlacement(other.request.spec())));
-  }
 
   @Override
   public boolean isAwaitingVictims(String jobName) {

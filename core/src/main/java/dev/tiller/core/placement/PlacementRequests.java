@@ -33,12 +33,6 @@ public interface PlacementRequests {
    */
   boolean isReserved(WorkerState worker, JobState job);
 
-  /**
-   * Returns whether another blocked job, with at least the priority of {@code job}, can use {@code
-   * worker} and fits into {@code free}.
-   */
-  boolean hasCompetingJob(JobState job, WorkerState worker, WorkerUsage free);
-
   /** Returns whether tasks are exiting whose capacity is kept for the job. */
   boolean isAwaitingVictims(String jobName);
 

@@ -60,14 +60,6 @@ public final class WaitingJobs {
     return jobsWithBlockedTasks.size();
   }
 
-  /** Returns whether a blocked job that accepts {@code worker} satisfies {@code predicate}. */
-  boolean hasBlockedJob(WorkerState worker, Predicate<WaitingJob> predicate) {
-    proposed.addWork(jobsWithBlockedTasks.size() / 4);
-    var tenants = new WorkerTenants(proposed, worker);
-    return jobsWithBlockedTasks.stream()
-        .anyMatch(job ->
-            predicate.test(job) && job.acceptsWorkerIgnoringHold(proposed.getState(), tenants));
-  }
 
   /** Call it when the job's count of tasks has changed, or a plan of it has been applied. */
   void updateIndexes(WaitingJob job) {

@@ -119,7 +119,7 @@ public record NamespaceUsage(
     long otherCount = slotCount - largeCount;
     Resources resources = spec.getTask().getResources();
     return spec.getType() == JobType.SYSTEM
-        ? addFormerService(job, new NamespaceUsage(1, 0, 0, cpuMillis, memoryMib))
+        ? new NamespaceUsage(1, 0, 0, cpuMillis, memoryMib)
         : new NamespaceUsage(
             1,
             largeCount * cpuMillis + otherCount * resources.getCpuMillis(),
@@ -128,22 +128,6 @@ public record NamespaceUsage(
             0);
   }
 
-  /** Until a system job is promoted, each slot of the service that it was may restart anywhere. */
-  private static NamespaceUsage addFormerService(JobState job, NamespaceUsage usage) {
-    JobVersion stable =
-        job.record().getRollout().getPromoted() ? null : job.findStableOrFallbackVersion();
-    if (stable == null || stable.getSpec().getType() != JobType.SERVICE) {
-      return usage;
-    }
-    long slotCount =
-        job.versions().stream()
-            .filter(version -> version.getVersion() >= stable.getVersion())
-            .mapToLong(version -> countSlots(version.getSpec()))
-            .max()
-            .orElseThrow();
-    Resources size = stable.getSpec().getTask().getResources();
-    return usage.raiseTo(slotCount * size.getCpuMillis(), slotCount * size.getMemoryMib());
-  }
 
   private static long countSlots(JobSpec spec) {
     return (long) spec.getCount() + spec.getUpdate().getMaxSurge();

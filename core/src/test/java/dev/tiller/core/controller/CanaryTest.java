@@ -148,45 +148,8 @@ class CanaryTest {
     assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1", "v1", "v1");
   }
 
-  @Test
-  void serviceThatBecomesASystemJobStartsOnlyItsCanary() {
-    spec.setCount(1);
-    job.runRelease("v1");
-    job.makeSystemJob();
-    job.submitRelease("v2");
-    job.runSeconds(10);
 
-    assertThat(job.listCommands()).containsOnlyOnce("v2");
-    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
-    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
-  }
 
-  @Test
-  void systemJobThatBecomesAServiceStartsOnlyItsCanary() {
-    job.makeSystemJob();
-    job.runRelease("v1");
-    spec.setType(JobType.SERVICE).setCount(6);
-    job.runRelease("v2");
-    job.runSeconds(10);
-
-    assertThat(job.listCommands()).hasSize(6).containsOnlyOnce("v2");
-    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
-    assertThat(job.listCommands()).hasSize(6).containsOnly("v2");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"SERVICE, 3, SYSTEM, 0, 0", "SYSTEM, 0, SERVICE, 3, 0", "SYSTEM, 0, SERVICE, 3, 1"})
-  void failedTaskOfTheFormerTypeRestartsWithTheStableVersion(
-      JobType oldType, int oldCount, JobType newType, int newCount, int maxSurge) {
-    spec.setType(oldType).setCount(oldCount);
-    job.runRelease("v1");
-    spec.setType(newType).setCount(newCount).getUpdateBuilder().setMaxSurge(maxSurge);
-    job.submitRelease("v2");
-    assertOneCanaryWaits();
-    fleet.reportEnds(List.of(job.getTask(1), job.getTask(2)), StopReason.FAILED);
-
-    assertOneCanaryWaits();
-  }
 
   @Test
   void revertOfAScalingDoesNotPromote() {
@@ -486,113 +449,12 @@ class CanaryTest {
     assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
   }
 
-  @Test
-  void formerServiceRestartsASlotWhoseIndexIsNoWorkersId() {
-    spec.setCount(4);
-    job.runRelease("v1");
-    job.makeSystemJob();
-    job.runRelease("v2");
-    fleet.reportEnds(List.of(job.getTask(3)), StopReason.FAILED);
-    job.runSeconds(10);
 
-    assertThat(job.listCommands()).hasSize(4);
-  }
 
-  @Test
-  @ExpectedToFail("N254: a stable version with a volume starts only on its slot's own worker")
-  void formerServiceWithAVolumeRestartsASlotWhoseIndexIsNoWorkersId() {
-    spec.setCount(4).getRestartBuilder().setDelayMs(5_000).setMaxDelayMs(5_000);
-    job.addVolume();
-    job.runRelease("v1");
-    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
-    for (int index = 0; index < 4; index++) {
-      job.runCommand(
-          Command.newBuilder()
-              .setDeleteVolume(DeleteVolume.newBuilder().setJobName(NAME).setSlotIndex(index)));
-    }
-    job.makeSystemJob();
-    job.runRelease("v2");
-    job.runSeconds(20);
 
-    assertThat(job.listCommands()).hasSize(4);
-  }
 
-  @Test
-  void formerServiceReplacesTheTasksOfADrainedWorker() {
-    spec.setCount(6);
-    job.runRelease("v1");
-    job.makeSystemJob();
-    job.runRelease("v2");
-    int workerId = (job.getTask(0).getWorkerId() + 1) % 3;
-    fleet.drainWorker(workerId, 1_000);
-    job.runSeconds(10);
 
-    assertThat(job.listCommands()).containsExactly("v2", "v1", "v1", "v1", "v1", "v1");
-    assertThat(job.listWorkerIds()).doesNotContain(workerId);
 
-    job.promoteJob();
-    job.runSeconds(10);
-
-    assertThat(job.listCommands()).containsExactly("v2", "v2");
-  }
-
-  @Test
-  void formerServiceRestartsNoSlotThatAScaleDownHasRemoved() {
-    spec.setCount(6);
-    job.runRelease("v1");
-    fleet.scaleJob(NAME, 3);
-    job.makeSystemJob();
-    job.submitRelease("v2");
-
-    assertOneCanaryWaits();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"SERVICE", "SYSTEM"})
-  void formerBatchJobStartsOnlyItsCanariesBeforeThePromotion(JobType type) {
-    spec.setType(JobType.BATCH);
-    job.runRelease("v1");
-    fleet.reportEnds(fixture.getTasks(NAME), StopReason.COMPLETED);
-    spec.setType(type).setCount(type == JobType.SYSTEM ? 0 : 3);
-    job.submitRelease("v2");
-    job.runSeconds(10);
-
-    assertThat(job.listCommands()).containsExactly("v2");
-
-    job.promoteJob();
-    job.runSeconds(10);
-
-    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
-  }
-
-  @Test
-  void formerBatchJobWithMaxSurgeStopsNoTaskForItsCanaries() {
-    spec.setType(JobType.BATCH);
-    job.runRelease("v1");
-    spec.setType(JobType.SERVICE).getUpdateBuilder().setCanary(2).setMaxSurge(1);
-    job.submitRelease("v2");
-    job.runSeconds(10);
-    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
-    fleet.reportEnds(List.of(job.getTask(2)), StopReason.COMPLETED);
-    assertOneCanaryWaits();
-
-    job.promoteJob();
-
-    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
-  }
-
-  @Test
-  void slotOfAFormerBatchJobStaysEmptyOnceItsTaskHasCompleted() {
-    spec.setType(JobType.BATCH);
-    job.runRelease("v1");
-    spec.setType(JobType.SERVICE);
-    job.submitRelease("v2");
-    assertOneCanaryWaits();
-    fleet.reportEnds(List.of(job.getTask(2)), StopReason.COMPLETED);
-    job.runSeconds(10);
-
-    assertThat(job.listCommands()).containsExactly("v2", "v1");
-  }
 
   @ParameterizedTest
   @CsvSource({"0, 1000", "8, 2000"})
@@ -611,19 +473,6 @@ class CanaryTest {
     assertThat(job.listCommands()).hasSize(8).containsOnly("v2");
   }
 
-  @Test
-  void quotaUsageOfAFormerServiceIncludesASlotThatIsAboutToRestart() {
-    spec.setCount(4);
-    job.runRelease("v1");
-    job.makeSystemJob();
-    job.runRelease("v2");
-    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
-    var usage = fixture.getState().getNamespaces().getUsage("default");
-    job.runSeconds(10);
-
-    assertThat(job.listCommands()).hasSize(4);
-    assertThat(fixture.getState().getNamespaces().getUsage("default")).isEqualTo(usage);
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -80,8 +80,7 @@ class FairnessTest {
     fleet.addWorkers(1, 1000, "dc1");
     fleet.runJob(createSpec("agent", 2, 100));
     fleet.addWorkers(1, 1000, "dc1");
-    fleet.scaleJob("agent", 1);
-    fixture.putJob(createSpec("agent", 0, 100).setType(JobType.SYSTEM));
+    fixture.stopJob("agent", false); fixture.putJob(createSpec("agent", 0, 100).setType(JobType.SYSTEM));
     Task stopping = fleet.getTask("agent", 1);
     assertThat(stopping.getWorkerId()).isZero();
     fixture.plannerIds = List.of(2);
@@ -91,7 +90,7 @@ class FairnessTest {
         new Planner(new Random(1), Effort.UNLIMITED)
             .createPlan(fixture.getState(), fixture.evaluations.getLast(), 0));
 
-    fleet.reportEnds(List.of(stopping), StopReason.SCALED_DOWN);
+    fleet.reportEnds(List.of(stopping), StopReason.JOB_STOPPED);
 
     assertThat(fixture.getTasks("agent")).extracting(Task::getWorkerId).contains(1);
     assertThat(fixture.getTasks("later")).isEmpty();

@@ -42,43 +42,6 @@ class HeldRolloutTest {
     }
   }
 
-  /**
-   * A service of four tasks becomes a system job. While its canary backs off, the old tasks move to
-   * the canary's worker, and three would have to leave it, which {@code max_parallel} forbids.
-   */
-  @Nested
-  class FailedCanaryOfAFormerService {
-    @BeforeEach
-    void failCanary() {
-      fleet.addWorkers(1, 1_000, "dc0");
-      fleet.addWorkers(3, 1, "dc0");
-      job.spec.setCount(4).getUpdateBuilder().setCanary(1).setAutoRevert(false);
-      setCpuMillis(200);
-      job.runRelease("v1");
-      fleet.addWorkers(1, 1_000, "dc1");
-      job.makeSystemJob();
-      job.setDatacenter("dc1");
-      setCpuMillis(700);
-      job.runRelease("v2");
-      runFor(10_000);
-      assertThat(job.getStatus()).isEqualTo(Rollout.Status.AWAITING_PROMOTION);
-
-      fleet.reportEnds(List.of(job.getTask(4)), StopReason.FAILED);
-      job.removeWorker(0);
-      assertThat(job.listWorkerIds()).containsExactly(4, 4, 4, 4);
-    }
-
-    @Test
-    @ExpectedToFail("N565: the rollout awaits promotion, so no deadline gives the slot back")
-    void noSlotStaysEmptyForACanaryThatCannotStart() {
-      runFor(10 * DEADLINE_MILLIS);
-
-      assertThat(job.listCommands())
-          .matches(
-              commands -> commands.contains("v2") || commands.size() == 4,
-              "has the canary or all four old tasks");
-    }
-  }
 
   /** An update interrupts a rebalance, and its version fits once on each of two workers. */
   @Nested

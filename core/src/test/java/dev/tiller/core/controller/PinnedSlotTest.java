@@ -63,10 +63,9 @@ class PinnedSlotTest {
 
   @Test
   void revertCannotChangeWhatTheSlotIndexesMean() {
-    fleet.runJob(createSpec(NAME, 0, 100).setType(JobType.SYSTEM));
-    job.runRelease("v2");
+    fleet.runJob(createSpec(NAME, 0, 100).setType(JobType.SYSTEM)); fixture.stopJob(NAME, false); job.runRelease("v2"); fixture.stopJob(NAME, false);
 
-    assertThat(job.revertJob(1)).isEqualTo(Code.CONFLICT);
+ assertThat(job.revertJob(1)).isEqualTo(Code.CONFLICT);
   }
 
   @ParameterizedTest

@@ -67,6 +67,7 @@ class RandomRolloutTest {
   @MethodSource("listSeeds")
   void everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(int seed) {
     random = new SplittableRandom(seed);
+    spec.setType(seed % 2 == 0 ? JobType.SYSTEM : JobType.SERVICE);
     for (int id = 0; id < WORKER_COUNT; id++) {
       fixture.registerWorker("w" + id, 1_000, 1);
       fleet.moveWorker(id, id < 3 ? "dc1" : "dc2");
@@ -178,8 +179,12 @@ class RandomRolloutTest {
   }
 
   private JobSpec.Builder drawSpec() {
-    TaskTemplate.Builder task = spec.getTaskBuilder();
-    if (random.nextInt(4) > 0) {
+    JobState current = fixture.getState().findVisibleJob(NAME);
+    if (current != null && !current.record().getStopped()) {
+      // After a refused change of type, the next submissions must apply again.
+      spec.setType(current.getSpec().getType());
+    }
+    TaskTemplate.Builder task = spec.getTaskBuilder(); if (random.nextInt(4) > 0) {
       task.setCommand(0, (random.nextInt(3) == 0 ? "bad" : "v") + random.nextInt(3));
     }
     switch (random.nextInt(11)) {
@@ -276,10 +281,10 @@ class RandomRolloutTest {
   private void assertGoodVersionSucceeds() {
     IntStream.range(0, WORKER_COUNT).forEach(this::restoreWorker);
     job.runCommand(Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("default")));
-    spec.clearPlacement().getTaskBuilder().clearResources();
+    spec.setCount(spec.getType() == JobType.SYSTEM ? 0 : spec.getCount());
+spec.clearPlacement().getTaskBuilder().clearResources();
     spec.getUpdateBuilder().setMaxSurge(0).setAutoPromote(true).setProgressDeadlineMs(600_000);
     if (job.submitRelease("last").getCode() == Code.CONFLICT) {
-      assertThat(job.getJob().hasVolumes()).isTrue();
       spec.setCount(spec.getType() == JobType.SYSTEM ? 3 : 0)
           .setType(spec.getCount() == 0 ? JobType.SYSTEM : JobType.SERVICE);
       job.submitRelease("last");

@@ -247,20 +247,4 @@ class RerunTest {
     assertThat(job.getJob().record().getBlockedReason()).isEmpty();
   }
 
-  /** N214. */
-  @Test
-  void changeOfTypeEndsARebalance() {
-    job.runRelease("v1");
-    job.submitRelease("v2");
-    fixture.decideCommand(
-        Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(NAME)));
-    fleet.addWorkers(1, 10_000, "dc1");
-
-    fixture.putJob(spec.setType(JobType.BATCH));
-    long lastTaskId = fixture.getState().getLastTaskId();
-    fleet.reportUntilSettled();
-
-    assertThat(fixture.getTasks(NAME)).hasSize(3).allMatch(task -> task.getId() <= lastTaskId);
-    assertThat(job.getJob().record().getRebalanceSequence()).isZero();
-  }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.jobs.versions.JobVersions;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,14 @@ final class RolloutFixture {
   CommandResult submitRelease(String command) {
     spec.getTaskBuilder().setCommand(0, command);
     return fixture.putJob(spec);
+  }
+
+  /** Stores the release without the checks of a submission, as version 0.3.0 did for a new type. */
+  void storeRelease(String command) {
+    spec.getTaskBuilder().setCommand(0, command);
+    fixture.proposed.commitTransaction(JobVersions.writeSpec(fixture.proposed, getJob(), spec.build()));
+    fixture.applyOpenEntry();
+    fixture.changeLeader();
   }
 
   void runRelease(String command) {

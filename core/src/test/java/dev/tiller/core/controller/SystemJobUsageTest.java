@@ -18,7 +18,7 @@ class SystemJobUsageTest {
     job.runRelease("v1");
 
     job.spec.setType(JobType.SYSTEM).clearCount().getUpdateBuilder().setCanary(1);
-    job.submitRelease("v2");
+    job.storeRelease("v2");
 
     long heldCpuMillis = job.getJob().getSummary().heldCpuMillis();
     assertThat(heldCpuMillis).isGreaterThanOrEqualTo(2000);

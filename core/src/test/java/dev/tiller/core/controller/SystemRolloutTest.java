@@ -93,11 +93,11 @@ class SystemRolloutTest {
 
   /** With 600m, a worker has room for its system task only after the service's task has left. */
   @ParameterizedTest
-  @CsvSource({"100, v2, v2, 3", "100, bad, v1, 2", "600, v2, v2, 2", "600, bad, v1, 2"})
-  void changeFromAServiceReplacesTasksInTurn(
+  @CsvSource({"100, v2, v2, 3", "100, bad, v1, 2", "600, v2, v1, 3", "600, bad, v1, 3"})
+  void storedChangeFromAServiceReplacesTasksInTurn(
       int cpuMillis, String command, String expectedCommand, int minHealthyCount) {
     runServiceOnOtherWorkers(cpuMillis);
-    job.submitRelease(command);
+ job.storeRelease(command);
 
     assertThat(job.runSeconds(100)).isGreaterThanOrEqualTo(minHealthyCount);
     assertThat(job.listCommands()).hasSize(4).containsOnly(expectedCommand);
@@ -291,8 +291,7 @@ class SystemRolloutTest {
   void revertFromAServiceReturnsEachTaskToItsOwnWorker() {
     job.runRelease("v1");
     spec.setType(JobType.SERVICE).setCount(4).getUpdateBuilder().setCanary(1);
-    job.runRelease("v2");
-    fleet.drainWorker(3, HOUR_MILLIS);
+ job.storeRelease("v2"); fleet.reportUntilSettled(); fleet.drainWorker(3, HOUR_MILLIS);
     job.runSeconds(5);
     fixture.decideCommand(
         Command.newBuilder().setDrainWorker(DrainWorker.newBuilder().setName("w3")));

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller.commands;
 
+import dev.tiller.core.jobs.versions.TypeChanges;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.decision.ExpeditedStops;
@@ -394,23 +395,9 @@ public final class JobCommands {
         && job.getSpec().equals(spec);
   }
 
-  /**
-   * A system job's slot indexes are worker ids, so its volumes and a service's do not correspond.
-   */
   private static @Nullable CommandResult findTypeConflict(@Nullable JobState job, JobSpec spec) {
-    JobVersion last = job == null ? null : job.findVersion(job.record().getVersion());
-    if (job == null
-        || last == null
-        || !job.hasVolumes()
-        || (last.getSpec().getType() == JobType.SYSTEM) == (spec.getType() == JobType.SYSTEM)) {
-      return null;
-    }
-    return Results.createError(
-        Code.CONFLICT,
-        "job=%s has %d volumes, so its type cannot change to or from system; use another name, or"
-            + " stop it and delete them with `tiller volume delete`",
-        job.name(),
-        job.volumes().size());
+    String problem = job == null ? null : TypeChanges.findProblem(job, spec.getType());
+    return problem == null ? null : Results.createError(Code.CONFLICT, "%s", problem);
   }
 
   private static CommandResult createVersionConflict(String name, long version, long expected) {

@@ -110,7 +110,7 @@ public final class SlotReservations {
             .filter(Objects::nonNull)
             .filter(goal::isPinned)
             .map(slot ->
-                goal.findOwnWorkerId(proposed.getState(), slot.getIndex(), slot, goal.target()))
+                goal.findOwnWorkerId(proposed.getState(), slot.getIndex(), slot))
             .filter(workerId -> workerId >= 0)
             .toList();
     proposed.addWork((long) Work.WORKER_LOOKUP_BY_NAME * workerIds.size());

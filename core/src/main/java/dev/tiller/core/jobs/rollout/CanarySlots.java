@@ -80,11 +80,10 @@ public final class CanarySlots {
    * Prefers the other version once the period is over. While {@code awaitsVictims} is true it does
    * not, since a new request would lose the capacity of the preempted tasks.
    *
-   * @param keepsSelection true if the selected slots stay canaries in the next period
    * @return the time until the job needs a pass, or Long.MAX_VALUE
    */
   public long alternateVersions(
-      JobGoal goal, long nowNanos, boolean awaitsVictims, boolean keepsSelection) {
+      JobGoal goal, long nowNanos, boolean awaitsVictims) {
     boolean hasChoice =
         (table.getCount(SlotFlag.STABLE_VACANCY) > 0 && table.getCount(SlotFlag.TARGET_VACANCY) > 0)
             || table.getCount(SlotFlag.SELECTED_CANARY) > 0
@@ -107,7 +106,7 @@ public final class CanarySlots {
       return MIN_PERIOD_MILLIS;
     }
     if (targetPreferred) {
-      releaseCount = keepsSelection ? 0 : table.getCount(SlotFlag.SELECTED_CANARY);
+      releaseCount =  table.getCount(SlotFlag.SELECTED_CANARY);
       periodMillis = Math.min(2 * periodMillis, MAX_PERIOD_MILLIS);
     }
     targetPreferred = !targetPreferred;

@@ -302,16 +302,15 @@ public final class Rollouts {
   private boolean exemptFailingWorker(JobGoal goal, SlotTable table, int workerId) {
     Slot slot = goal.job().slots().get(workerId);
     WorkerState worker = proposed.getState().findWorker(workerId);
-    // The failing slot is one of the awaited. While it backs off, no blocking task leaves the
-    // second worker.
+    // The failing slot is one of the awaited.
     boolean awaitsSecondWorker =
         table.getCount(SlotFlag.FAILING) + countSkippedSlots(table) == 1
             && table.getCount(SlotFlag.AWAITED) > 1
-            && table.getCount(SlotFlag.ON_OTHER_WORKER) == 0;
+            ;
     if (!goal.strategy().hasSlotPerWorker()
         || slot == null
         || worker == null
-        || goal.isFormerService()
+        
         || goal.strategy().isExempt(goal.job(), slot)
         || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker) && !awaitsSecondWorker)
         || countSkippedSlots(table) >= getFailureLimit(table)) {
@@ -327,8 +326,7 @@ public final class Rollouts {
   /** Returns false if {@code slot} cannot return to the stable version, or has done so before. */
   private boolean restoreSlot(JobGoal goal, Slot slot) {
     if (slot.hasTask()
-        || goal.wasRestored(slot)
-        || goal.stable().getRevision() == goal.target().getRevision()) {
+        || goal.wasRestored(slot) || goal.isFallbackDisabled() || goal.stable().getRevision() == goal.target().getRevision()) {
       return false;
     }
     commitSlot(

@@ -72,7 +72,7 @@ public final class StableCapacity {
     return Fit.isOnePerWorker(stable.getPlacement(), resources) ? Math.min(1, fitCount) : fitCount;
   }
 
-  public static boolean holdsStaticPort(Slot slot, Resources resources) {
+  private static boolean holdsStaticPort(Slot slot, Resources resources) {
     return resources.getStaticPortsCount() > 0
         && Slots.getLiveTasks(slot).stream()
             .anyMatch(
