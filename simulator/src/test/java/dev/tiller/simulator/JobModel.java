@@ -1,6 +1,5 @@
 package dev.tiller.simulator;
 
-import java.util.function.Function;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import dev.tiller.core.model.Command;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -77,12 +77,10 @@ final class JobModel {
     JobSpec buildRevertedSpec(long restoredVersion, JobSpec actual) {
       JobSpec.Builder spec = specsByVersion.get(restoredVersion).toBuilder();
       Set<Integer> counts = new HashSet<>(Set.of(spec.getCount()));
-      for (long number = restoredVersion + 1;
-          number <= version;
-          number++) {
+      for (long number = restoredVersion + 1; number <= version; number++) {
         JobSpec before = specsByVersion.get(number - 1);
         JobSpec after = specsByVersion.get(number);
-        
+
         if (JobSpecs.computeRevision(before, 0) == JobSpecs.computeRevision(after, 0)) {
           if (before.getCount() != after.getCount()) {
             counts.clear();
@@ -153,8 +151,9 @@ final class JobModel {
                   .filter(later -> later.getIdempotencyRecordsCount() > 0)
                   .limit(1)
                   .anyMatch(later -> isRevertOf(later, write));
-          Job record = recordsByName.getOrDefault(write.getName(), getRecord(before, write.getName()));
- checkType(write, record);
+          Job record =
+              recordsByName.getOrDefault(write.getName(), getRecord(before, write.getName()));
+          checkType(write, record);
           followWrite(transaction, write, byUser, record, entry.getProposedAtMs());
           recordsByName.put(
               write.getName(),
@@ -242,7 +241,8 @@ final class JobModel {
   }
 
   /** Returns the name of the job that {@code command} concerns, or an empty string. */
-  private String followCommand(Command command, CommandResult result, Function<String, Job> getRecord) {
+  private String followCommand(
+      Command command, CommandResult result, Function<String, Job> getRecord) {
     String name =
         command.getPutJob().getSpec().getName()
             + command.getScaleJob().getName()
@@ -293,12 +293,19 @@ final class JobModel {
               job == null
                   ? command.hasRevertJob() || command.hasScaleJob()
                   : command.hasRevertJob() && !job.mustRetainVersion(revertVersion);
-          case CONFLICT -> conflicts || (job != null && switch (command.getKindCase()) {
- case SCALE_JOB -> job.stopped;
- case PUT_JOB -> job.forbidsTypeOf(put.getSpec(), record);
- case REVERT_JOB -> job.isUnknownVersion(revertVersion) || job.forbidsTypeOf(job.specsByVersion.getOrDefault(revertVersion, job.getSpec()), record);
- default -> false;
- });
+          case CONFLICT ->
+              conflicts
+                  || (job != null
+                      && switch (command.getKindCase()) {
+                        case SCALE_JOB -> job.stopped;
+                        case PUT_JOB -> job.forbidsTypeOf(put.getSpec(), record);
+                        case REVERT_JOB ->
+                            job.isUnknownVersion(revertVersion)
+                                || job.forbidsTypeOf(
+                                    job.specsByVersion.getOrDefault(revertVersion, job.getSpec()),
+                                    record);
+                        default -> false;
+                      });
           case INVALID ->
               switch (command.getKindCase()) {
                 case PUT_JOB -> mayDependOn(put.getSpec(), name);

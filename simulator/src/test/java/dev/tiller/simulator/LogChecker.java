@@ -197,14 +197,12 @@ final class LogChecker {
             && old.getTask().getRevision() != task.getRevision()
             && wallMillis < worker.worker().getDrainDeadlineAtMs()
             && isProven(job, slots, task.getRevision());
-    
+
     if (job.record().getStopped()
         || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
         || !Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
-        || (job.getSpec().getType() == JobType.SYSTEM
-            && slot.getIndex() != worker.id()
-            )
+        || (job.getSpec().getType() == JobType.SYSTEM && slot.getIndex() != worker.id())
         || (sharesWorker && Placements.requiresDistinctHosts(spec))) {
       throw new Violation(
           "taskId=%d of job=%s must not be placed on workerId=%d",

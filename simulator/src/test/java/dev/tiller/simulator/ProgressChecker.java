@@ -6,7 +6,6 @@ import dev.tiller.core.jobs.schedule.CronSchedule;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Schedule;
@@ -323,8 +322,7 @@ final class ProgressChecker {
     boolean usesFallback =
         fallback != null
             && isRolloutHeld(job)
-            && fallback.version().getRevision() != job.getCurrentVersion().getRevision()
-            ;
+            && fallback.version().getRevision() != job.getCurrentVersion().getRevision();
     // A held system job also keeps the slots that only the fallback version asks for.
     Set<Integer> checkedIndexes = new TreeSet<>(indexes);
     if (system && usesFallback) {
@@ -380,7 +378,6 @@ final class ProgressChecker {
         && workers.stream().noneMatch(worker -> isEligible(worker, spec))
         && (fallback == null
             || !fallback.startsTasks()
-            
             || workers.stream()
                 .noneMatch(worker -> isEligible(worker, fallback.version().getSpec())));
   }

@@ -5,7 +5,6 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.SlotReservations;
-
 import dev.tiller.core.jobs.perworker.SystemVolumes;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -54,7 +53,7 @@ public final class JobEdit {
   private final JobState job;
   private final PlacementRequests placements;
   private final SlotReservations reservations;
-  
+
   private final long startWork;
   private final JobWrite.Builder write;
   private final IntSet editedIndexes = new IntArraySet();
@@ -68,12 +67,11 @@ public final class JobEdit {
     this.job = goal.job();
     this.placements = placements;
     this.reservations = new SlotReservations(proposed, goal, tracked);
-    
+
     this.startWork = proposed.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
     this.lastTaskId = proposed.getLastTaskId();
   }
-
 
   boolean isFull() {
     return editedIndexes.size() >= MAX_SLOT_COUNT
@@ -203,7 +201,6 @@ public final class JobEdit {
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
         || (competes && placements.isReserved(worker, job))
-        
         || (replaced == null
             && !goal.isPinned(slot, spec)
             && !reservations.admitsTask(

@@ -7,7 +7,6 @@ import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param active false if the job is to have no task
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
- * @param stable the stable version until the rollout has succeeded, otherwise {@code target}. 
+ * @param stable the stable version until the rollout has succeeded, otherwise {@code target}.
  */
 public record JobGoal(
     JobState job,
@@ -62,7 +61,6 @@ public record JobGoal(
     return new JobGoal(
         job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
   }
-
 
   /** A job has one priority, the current one. With another it could preempt its own tasks. */
   private static JobVersion withPriority(JobVersion version, int priority) {
@@ -99,7 +97,6 @@ public record JobGoal(
     return !job.record().getRollout().getPromoted() && isHeld();
   }
 
-
   /**
    * Returns whether the empty slots outside the canaries stay empty until the promotion. Only a
    * rollout that version 0.3.0 began can have versions of two types.
@@ -116,7 +113,6 @@ public record JobGoal(
         && (!strategy.hasSlotPerWorker()
             || strategy.isRegular(state, stable.getSpec(), index, slot));
   }
-
 
   /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */
   public boolean isTargetUnproven() {
@@ -172,7 +168,8 @@ public record JobGoal(
   }
 
   /** Returns the worker on which an empty slot stays if its task fits there, or -1. */
-  public int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot) { if (strategy.hasSlotPerWorker()) {
+  public int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot) {
+    if (strategy.hasSlotPerWorker()) {
       return index;
     }
     if (slot != null && isPinned(slot)) {

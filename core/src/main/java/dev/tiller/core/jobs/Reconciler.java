@@ -9,7 +9,6 @@ import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.MoveDestinations;
-
 import dev.tiller.core.jobs.perworker.SystemVolumes;
 import dev.tiller.core.jobs.repair.JobRepair;
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
@@ -300,7 +299,7 @@ public final class Reconciler {
 
   private void alternateVersions(JobGoal goal, SlotTable table) {
     String name = goal.job().name();
-    
+
     long delayMillis =
         table.canaries.alternateVersions(
             goal, proposed.getNowNanos(), placements.isAwaitingVictims(name));

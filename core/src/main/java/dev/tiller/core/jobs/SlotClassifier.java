@@ -20,7 +20,6 @@ import static dev.tiller.core.jobs.SlotFlag.LOCAL_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.MISPLACED;
 import static dev.tiller.core.jobs.SlotFlag.MOVING;
 import static dev.tiller.core.jobs.SlotFlag.OBSOLETE;
-
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
 import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;

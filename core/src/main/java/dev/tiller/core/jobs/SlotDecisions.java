@@ -10,7 +10,6 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.MoveDestinations;
 import dev.tiller.core.jobs.counted.SlotReservations;
-
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
@@ -36,7 +35,6 @@ import java.util.stream.Collectors;
 final class SlotDecisions {
   /** By this time a vacancy has a worker, or its job is blocked. */
   private static final int PLANNING_MILLIS = 100;
-
 
   private final ProposedState proposed;
   private final JobQueue queue;
@@ -219,7 +217,6 @@ final class SlotDecisions {
         updateUnlessDeferred);
     forEachSlot(SlotFlag.EXTRA_OUTDATED, Integer.MAX_VALUE, budget::allowsExtraUpdate, updateTask);
     forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateUnlessDeferred);
-    
   }
 
   /**
@@ -266,7 +263,6 @@ final class SlotDecisions {
             .streamIndexes(SlotFlag.AWAITED)
             .anyMatch(index -> !table.hasFlag(index, SlotFlag.UPDATE_DEFERRED));
   }
-
 
   /**
    * Starts the tasks that need no search for a worker, in at most {@code vacancyLimit} vacancies.
@@ -336,8 +332,7 @@ final class SlotDecisions {
               && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;
-        if (offered.remove(
-            goal.findOwnWorkerId(proposed.getState(), index, slot))) {
+        if (offered.remove(goal.findOwnWorkerId(proposed.getState(), index, slot))) {
           startOnOwnWorker(index);
         }
       }

@@ -64,7 +64,6 @@ public enum SlotFlag {
   UNPLACEABLE,
   /** The target revision has failed on its worker, for which the job has no stable version. */
   FAILED_ON_NEW_WORKER,
-  
 
   // Slots from count up.
   EXTRA_AVAILABLE,

@@ -2,7 +2,6 @@ package dev.tiller.core.jobs;
 
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.counted.SlotReservations;
-
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Slot;
@@ -59,7 +58,7 @@ final class WorkerRequests {
     if (!isPinned) {
       avoidedWorkerIds.addAll(reservations.listWorkersOfRemovedSlots(spec));
     }
-    
+
     return new WorkerRequest(
         goal.job().name(),
         isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
@@ -70,8 +69,7 @@ final class WorkerRequests {
         isPinned,
         goal.strategy().hasSlotPerWorker()
             ? workerId -> table.hasFlag(workerId, flag)
-            : workerId ->
-                isPinned || reservations.acceptsWorker(workerId, spec),
+            : workerId -> isPinned || reservations.acceptsWorker(workerId, spec),
         isPinned ? "" : reservations.describeReservations());
   }
 

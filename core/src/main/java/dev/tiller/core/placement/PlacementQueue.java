@@ -6,7 +6,6 @@ import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
 import dev.tiller.core.placement.reservation.Claim;
@@ -25,7 +24,6 @@ import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.WorkerUsage;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +136,6 @@ public final class PlacementQueue implements PlacementRequests {
     return Fit.isHeldAgainst(worker, job.name(), rank)
         || offerDispatcher.hasPendingOffer(worker, rank);
   }
-
 
   @Override
   public boolean isAwaitingVictims(String jobName) {

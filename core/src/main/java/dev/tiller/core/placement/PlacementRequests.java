@@ -5,7 +5,6 @@ import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.WorkerUsage;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's step requests of the {@link PlacementQueue}, which all partitions share. */

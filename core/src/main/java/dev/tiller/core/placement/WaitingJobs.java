@@ -7,14 +7,12 @@ import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.WorkerState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, updates and removes the {@link WaitingJob} of each job as its request changes. */
@@ -59,7 +57,6 @@ public final class WaitingJobs {
   int getBlockedCount() {
     return jobsWithBlockedTasks.size();
   }
-
 
   /** Call it when the job's count of tasks has changed, or a plan of it has been applied. */
   void updateIndexes(WaitingJob job) {

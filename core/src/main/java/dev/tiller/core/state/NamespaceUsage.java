@@ -128,7 +128,6 @@ public record NamespaceUsage(
             0);
   }
 
-
   private static long countSlots(JobSpec spec) {
     return (long) spec.getCount() + spec.getUpdate().getMaxSurge();
   }

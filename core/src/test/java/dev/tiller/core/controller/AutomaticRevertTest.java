@@ -81,7 +81,6 @@ class AutomaticRevertTest {
     assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(budgetBytes);
   }
 
-
   private long getCpuUsage() {
     return fixture.getState().getNamespaces().getUsage("default").getTotalCpuMillis(2);
   }
@@ -167,8 +166,14 @@ class AutomaticRevertTest {
   @CsvSource({"SERVICE, 4, 0, 100", "SERVICE, 1, 3, 100", "SYSTEM, 0, 0, 200"})
   void revertStaysWithinTheQuota(JobType type, int count, int maxSurge, int cpuMillis) {
     spec.setType(type).setCount(count).getUpdateBuilder().setMaxSurge(maxSurge);
-    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis); job.storeRelease("v1"); fleet.reportUntilSettled(); setLimits(Namespace.newBuilder().setQuotaCpuMillis(400));
-    spec.setType(JobType.SERVICE).setCount(1).getUpdateBuilder().setMaxSurge(0); job.storeRelease("bad"); job.runSeconds(3); assertThat(fixture.putJob(createSpec("other", 1, 200)).getCode()).isEqualTo(Code.APPLIED);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    job.storeRelease("v1");
+    fleet.reportUntilSettled();
+    setLimits(Namespace.newBuilder().setQuotaCpuMillis(400));
+    spec.setType(JobType.SERVICE).setCount(1).getUpdateBuilder().setMaxSurge(0);
+    job.storeRelease("bad");
+    job.runSeconds(3);
+    assertThat(fixture.putJob(createSpec("other", 1, 200)).getCode()).isEqualTo(Code.APPLIED);
     job.runSeconds(10);
 
     assertThat(getCpuUsage()).isLessThanOrEqualTo(400);

@@ -4,14 +4,7 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.Rollout;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Task;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A canary that waits for capacity gets it once it is free. */
@@ -20,18 +13,6 @@ class CanaryCapacityTest {
   private final Fleet fleet = job.fleet;
   private final ControllerFixture fixture = job.fixture;
   private final JobSpec.Builder spec = job.spec;
-
-
-
-
-
-
-
-
-
-
-
-
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 10, 20})

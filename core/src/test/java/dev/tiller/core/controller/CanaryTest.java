@@ -8,9 +8,7 @@ import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Capabilities;
-import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
-import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Registration;
@@ -26,9 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a promotion lets a version go beyond its canaries. */
 class CanaryTest {
@@ -147,9 +143,6 @@ class CanaryTest {
 
     assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1", "v1", "v1");
   }
-
-
-
 
   @Test
   void revertOfAScalingDoesNotPromote() {
@@ -449,13 +442,6 @@ class CanaryTest {
     assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
   }
 
-
-
-
-
-
-
-
   @ParameterizedTest
   @CsvSource({"0, 1000", "8, 2000"})
   void versionThatHasNeverStartedGetsNoSlotBesideTheCanaries(int count, int cpuMillis) {
@@ -472,7 +458,6 @@ class CanaryTest {
 
     assertThat(job.listCommands()).hasSize(8).containsOnly("v2");
   }
-
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

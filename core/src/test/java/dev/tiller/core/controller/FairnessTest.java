@@ -80,7 +80,8 @@ class FairnessTest {
     fleet.addWorkers(1, 1000, "dc1");
     fleet.runJob(createSpec("agent", 2, 100));
     fleet.addWorkers(1, 1000, "dc1");
-    fixture.stopJob("agent", false); fixture.putJob(createSpec("agent", 0, 100).setType(JobType.SYSTEM));
+    fixture.stopJob("agent", false);
+    fixture.putJob(createSpec("agent", 0, 100).setType(JobType.SYSTEM));
     Task stopping = fleet.getTask("agent", 1);
     assertThat(stopping.getWorkerId()).isZero();
     fixture.plannerIds = List.of(2);

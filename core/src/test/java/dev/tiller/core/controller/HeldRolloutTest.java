@@ -10,7 +10,6 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -41,7 +40,6 @@ class HeldRolloutTest {
       fleet.reportUntilSettled();
     }
   }
-
 
   /** An update interrupts a rebalance, and its version fits once on each of two workers. */
   @Nested

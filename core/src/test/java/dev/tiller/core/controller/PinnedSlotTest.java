@@ -63,9 +63,12 @@ class PinnedSlotTest {
 
   @Test
   void revertCannotChangeWhatTheSlotIndexesMean() {
-    fleet.runJob(createSpec(NAME, 0, 100).setType(JobType.SYSTEM)); fixture.stopJob(NAME, false); job.runRelease("v2"); fixture.stopJob(NAME, false);
+    fleet.runJob(createSpec(NAME, 0, 100).setType(JobType.SYSTEM));
+    fixture.stopJob(NAME, false);
+    job.runRelease("v2");
+    fixture.stopJob(NAME, false);
 
- assertThat(job.revertJob(1)).isEqualTo(Code.CONFLICT);
+    assertThat(job.revertJob(1)).isEqualTo(Code.CONFLICT);
   }
 
   @ParameterizedTest

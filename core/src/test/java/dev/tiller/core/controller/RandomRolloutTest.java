@@ -184,7 +184,8 @@ class RandomRolloutTest {
       // After a refused change of type, the next submissions must apply again.
       spec.setType(current.getSpec().getType());
     }
-    TaskTemplate.Builder task = spec.getTaskBuilder(); if (random.nextInt(4) > 0) {
+    TaskTemplate.Builder task = spec.getTaskBuilder();
+    if (random.nextInt(4) > 0) {
       task.setCommand(0, (random.nextInt(3) == 0 ? "bad" : "v") + random.nextInt(3));
     }
     switch (random.nextInt(11)) {
@@ -282,7 +283,7 @@ class RandomRolloutTest {
     IntStream.range(0, WORKER_COUNT).forEach(this::restoreWorker);
     job.runCommand(Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("default")));
     spec.setCount(spec.getType() == JobType.SYSTEM ? 0 : spec.getCount());
-spec.clearPlacement().getTaskBuilder().clearResources();
+    spec.clearPlacement().getTaskBuilder().clearResources();
     spec.getUpdateBuilder().setMaxSurge(0).setAutoPromote(true).setProgressDeadlineMs(600_000);
     if (job.submitRelease("last").getCode() == Code.CONFLICT) {
       spec.setCount(spec.getType() == JobType.SYSTEM ? 3 : 0)

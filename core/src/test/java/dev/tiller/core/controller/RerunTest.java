@@ -9,7 +9,6 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
-import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
@@ -246,5 +245,4 @@ class RerunTest {
     assertThat(job.getJob().record().getFailed()).isFalse();
     assertThat(job.getJob().record().getBlockedReason()).isEmpty();
   }
-
 }

@@ -1,9 +1,9 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.jobs.versions.JobVersions;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -68,7 +68,8 @@ final class RolloutFixture {
   /** Stores the release without the checks of a submission, as version 0.3.0 did for a new type. */
   void storeRelease(String command) {
     spec.getTaskBuilder().setCommand(0, command);
-    fixture.proposed.commitTransaction(JobVersions.writeSpec(fixture.proposed, getJob(), spec.build()));
+    fixture.proposed.commitTransaction(
+        JobVersions.writeSpec(fixture.proposed, getJob(), spec.build()));
     fixture.applyOpenEntry();
     fixture.changeLeader();
   }

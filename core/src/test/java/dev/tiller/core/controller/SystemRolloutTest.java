@@ -97,7 +97,7 @@ class SystemRolloutTest {
   void storedChangeFromAServiceReplacesTasksInTurn(
       int cpuMillis, String command, String expectedCommand, int minHealthyCount) {
     runServiceOnOtherWorkers(cpuMillis);
- job.storeRelease(command);
+    job.storeRelease(command);
 
     assertThat(job.runSeconds(100)).isGreaterThanOrEqualTo(minHealthyCount);
     assertThat(job.listCommands()).hasSize(4).containsOnly(expectedCommand);
@@ -291,7 +291,9 @@ class SystemRolloutTest {
   void revertFromAServiceReturnsEachTaskToItsOwnWorker() {
     job.runRelease("v1");
     spec.setType(JobType.SERVICE).setCount(4).getUpdateBuilder().setCanary(1);
- job.storeRelease("v2"); fleet.reportUntilSettled(); fleet.drainWorker(3, HOUR_MILLIS);
+    job.storeRelease("v2");
+    fleet.reportUntilSettled();
+    fleet.drainWorker(3, HOUR_MILLIS);
     job.runSeconds(5);
     fixture.decideCommand(
         Command.newBuilder().setDrainWorker(DrainWorker.newBuilder().setName("w3")));

@@ -1,6 +1,5 @@
 package dev.tiller.core.controller.commands;
 
-import dev.tiller.core.jobs.versions.TypeChanges;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.decision.ExpeditedStops;
@@ -13,6 +12,7 @@ import dev.tiller.core.jobs.rollout.CanaryHealth;
 import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.jobs.versions.AutomaticReverts;
 import dev.tiller.core.jobs.versions.JobVersions;
+import dev.tiller.core.jobs.versions.TypeChanges;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Content;

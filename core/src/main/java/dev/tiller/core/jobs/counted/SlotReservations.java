@@ -109,8 +109,7 @@ public final class SlotReservations {
             .mapToObj(goal.job().slots()::get)
             .filter(Objects::nonNull)
             .filter(goal::isPinned)
-            .map(slot ->
-                goal.findOwnWorkerId(proposed.getState(), slot.getIndex(), slot))
+            .map(slot -> goal.findOwnWorkerId(proposed.getState(), slot.getIndex(), slot))
             .filter(workerId -> workerId >= 0)
             .toList();
     proposed.addWork((long) Work.WORKER_LOOKUP_BY_NAME * workerIds.size());

@@ -82,8 +82,7 @@ public final class CanarySlots {
    *
    * @return the time until the job needs a pass, or Long.MAX_VALUE
    */
-  public long alternateVersions(
-      JobGoal goal, long nowNanos, boolean awaitsVictims) {
+  public long alternateVersions(JobGoal goal, long nowNanos, boolean awaitsVictims) {
     boolean hasChoice =
         (table.getCount(SlotFlag.STABLE_VACANCY) > 0 && table.getCount(SlotFlag.TARGET_VACANCY) > 0)
             || table.getCount(SlotFlag.SELECTED_CANARY) > 0
@@ -106,7 +105,7 @@ public final class CanarySlots {
       return MIN_PERIOD_MILLIS;
     }
     if (targetPreferred) {
-      releaseCount =  table.getCount(SlotFlag.SELECTED_CANARY);
+      releaseCount = table.getCount(SlotFlag.SELECTED_CANARY);
       periodMillis = Math.min(2 * periodMillis, MAX_PERIOD_MILLIS);
     }
     targetPreferred = !targetPreferred;

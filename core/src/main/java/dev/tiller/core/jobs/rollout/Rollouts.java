@@ -305,12 +305,10 @@ public final class Rollouts {
     // The failing slot is one of the awaited.
     boolean awaitsSecondWorker =
         table.getCount(SlotFlag.FAILING) + countSkippedSlots(table) == 1
-            && table.getCount(SlotFlag.AWAITED) > 1
-            ;
+            && table.getCount(SlotFlag.AWAITED) > 1;
     if (!goal.strategy().hasSlotPerWorker()
         || slot == null
         || worker == null
-        
         || goal.strategy().isExempt(goal.job(), slot)
         || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker) && !awaitsSecondWorker)
         || countSkippedSlots(table) >= getFailureLimit(table)) {
@@ -326,7 +324,9 @@ public final class Rollouts {
   /** Returns false if {@code slot} cannot return to the stable version, or has done so before. */
   private boolean restoreSlot(JobGoal goal, Slot slot) {
     if (slot.hasTask()
-        || goal.wasRestored(slot) || goal.isFallbackDisabled() || goal.stable().getRevision() == goal.target().getRevision()) {
+        || goal.wasRestored(slot)
+        || goal.isFallbackDisabled()
+        || goal.stable().getRevision() == goal.target().getRevision()) {
       return false;
     }
     commitSlot(

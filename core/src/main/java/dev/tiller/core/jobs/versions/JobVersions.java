@@ -57,7 +57,9 @@ public final class JobVersions {
     // A template keeps the slots of the job that it was, which must not count as completed.
     boolean newRun =
         old.record().getVersion() == 0
-            || old.record().getStopped() || TypeChanges.isChangeOfFinishedJob(old, spec) || (old.isVisible()
+            || old.record().getStopped()
+            || TypeChanges.isChangeOfFinishedJob(old, spec)
+            || (old.isVisible()
                 && JobSpecs.isTemplate(old.getSpec())
                 && !JobSpecs.isTemplate(spec));
     // Task ids tell apart two runs that start within one entry.
@@ -211,11 +213,12 @@ public final class JobVersions {
   }
 
   /**
-   * A revision without a slot has nothing to keep available, and
-   * its first tasks could take capacity, preempt other jobs and create volumes.
+   * A revision without a slot has nothing to keep available, and its first tasks could take
+   * capacity, preempt other jobs and create volumes.
    */
   private static boolean isRestartable(JobState job, long revision) {
-    return job.findRevision(revision) != null && job.slots().toList().stream()
+    return job.findRevision(revision) != null
+        && job.slots().toList().stream()
             .anyMatch(slot ->
                 slot.getTask().getRevision() == revision
                     || slot.getLastEnd().getRevision() == revision);
