@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -96,7 +97,12 @@ final class TaskChecker {
   private void recordStart(Run run) {
     events.traceLine(() -> run + " starts");
     events.recordHistory(run.launch.getTaskId());
-    if (runsByTaskId.put(run.launch.getTaskId(), run) != null) {
+    Run earlier = runsByTaskId.put(run.launch.getTaskId(), run);
+    // Only a restart in place, by the supervisor that ran the task, may repeat its id.
+    if (earlier != null
+        && (earlier.machine != run.machine
+            || run.launch.getJobType() == JobType.BATCH
+            || run.launch.getRestartCount() <= earlier.launch.getRestartCount())) {
       throw new Violation("%s starts twice", run);
     }
     Run previous =

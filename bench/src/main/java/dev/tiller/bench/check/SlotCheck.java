@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the tasks of each job: one at a time for each slot, started once, and well placed. */
 final class SlotCheck {
@@ -44,7 +45,7 @@ final class SlotCheck {
             .toList(),
         task -> task.worker.index(),
         CONSTRAINT_VIOLATED);
-    checkTaskIds(job.job().tasks);
+    checkTaskIds(job.job().tasks, job.expectations().stream().anyMatch(Expectation::isBatch));
     job.expectations().forEach(this::checkExpectation);
   }
 
@@ -63,11 +64,11 @@ final class SlotCheck {
     }
   }
 
-  private void checkTaskIds(List<TaskRecord> tasksByStart) {
+  private void checkTaskIds(List<TaskRecord> tasksByStart, boolean isBatch) {
     Map<Integer, TaskRecord> lastBySlot = new HashMap<>();
     for (TaskRecord task : tasksByStart) {
       TaskRecord previous = lastBySlot.put(task.slot, task);
-      if (!taskIds.add(task.id)) {
+      if (!taskIds.add(task.id) && (isBatch || !isRestartInPlace(previous, task))) {
         reportViolation(TASK_STARTED_TWICE, task.toString());
       } else if (previous != null
           && previous.id > task.id
@@ -75,6 +76,13 @@ final class SlotCheck {
         reportViolation(FENCING_TOKEN_DECREASED, "(%s) after (%s)".formatted(task, previous));
       }
     }
+  }
+
+  private static boolean isRestartInPlace(@Nullable TaskRecord previous, TaskRecord task) {
+    return previous != null
+        && previous.id == task.id
+        && previous.worker.index() == task.worker.index()
+        && (previous.reason == StopReason.FAILED || previous.reason == StopReason.COMPLETED);
   }
 
   private void checkExpectation(Expectation expectation) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds what a worker needs to start a task. */
 final class Launches {
   /** Bounds the job's name and the other fields beside the template and the ports. */
-  private static final int MAX_HEADER_BYTES = 320;
+  private static final int MAX_HEADER_BYTES = 352;
 
   private static final int MAX_PORT_BYTES = 3;
 
@@ -39,7 +39,11 @@ final class Launches {
       return null;
     }
     long volumeId = Volumes.hasSlotVolume(spec) ? slot.getVolume().getId() : 0;
-    return TaskLaunch.newBuilder()
+    TaskLaunch.Builder launch = TaskLaunch.newBuilder();
+    if (spec.getType() != JobType.BATCH) {
+      launch.setRestart(spec.getRestart());
+    }
+    return launch
         .setTaskId(task.getId())
         .setJobName(jobName)
         .setSlotIndex(slot.getIndex())

@@ -78,6 +78,9 @@ public final class Agent {
   /** Runs once between two grants, if a task waits for the second. */
   private @Nullable Timer probeTimer;
 
+  /** Lets tasks that exit together share one renewal. */
+  private @Nullable Timer exitRenewalTimer;
+
   /** True while a driver's report must not start tasks or send messages, as the caller will. */
   private boolean reconciling;
 
@@ -171,9 +174,19 @@ public final class Agent {
   private void recordReport(TaskReport report) {
     if (!closed) {
       tasks.recordReport(report);
+      if (report.getAwaitsGrant() && exitRenewalTimer == null) {
+        exitRenewalTimer = loop.scheduleAction(0, this::renewForExits);
+      }
       if (!reconciling) {
         reconcileTasks();
       }
+    }
+  }
+
+  private void renewForExits() {
+    exitRenewalTimer = null;
+    if (!closed) {
+      sendRenewal();
     }
   }
 

@@ -27,6 +27,7 @@ final class HealthMonitor {
   private final TaskLaunch launch;
   private final TaskProcess process;
   private final Listener listener;
+  private final boolean isRestart;
   private final long startNanos;
   private @Nullable Timer checkTimer;
   private @Nullable Timer minHealthyTimer;
@@ -37,7 +38,14 @@ final class HealthMonitor {
   private int failureCount;
   private long lastCountedFailureNanos;
 
-  HealthMonitor(EventLoop loop, TaskLaunch launch, TaskProcess process, Listener listener) {
+  /** After a restart in place, no replacement could follow a stop for failed checks. */
+  HealthMonitor(
+      EventLoop loop,
+      TaskLaunch launch,
+      TaskProcess process,
+      Listener listener,
+      boolean isRestart) {
+    this.isRestart = isRestart;
     this.loop = loop;
     this.launch = launch;
     this.process = process;
@@ -118,7 +126,7 @@ final class HealthMonitor {
     boolean isAtThreshold = ++failureCount >= check.getFailureThreshold();
     String summary = "health check failed %s times in a row: %s".formatted(failureCount, detail);
     // A task that has never been healthy serves nothing, so its stop needs no budget.
-    if (hasBeenHealthy && launch.getReportsCheckFailures()) {
+    if ((hasBeenHealthy || isRestart) && launch.getReportsCheckFailures()) {
       listener.onCheckFailed(
           isAtThreshold ? CheckFailure.AT_THRESHOLD : CheckFailure.BELOW_THRESHOLD, summary);
     } else if (isAtThreshold) {

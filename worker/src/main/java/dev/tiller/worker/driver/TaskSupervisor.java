@@ -11,13 +11,13 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop.Timer;
-import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +62,9 @@ public final class TaskSupervisor implements Driver {
   /** Counts the tasks that have been neither killed nor seen to exit. */
   private final Int2IntAVLTreeMap liveTaskCountByLeaseMs = new Int2IntAVLTreeMap();
 
+  /** By task id: those that have withheld an exit and have not ended. */
+  private final Map<Long, RestartingProcess> processesAwaitingGrant = new TreeMap<>();
+
   private Consumer<TaskReport> listener = _ -> {};
   private boolean hasLease;
   private @Nullable Timer leaseTimer;
@@ -103,6 +106,10 @@ public final class TaskSupervisor implements Driver {
       hasLease = true;
       leaseStartNanos = renewalSentNanos;
       updateWatchdog();
+      if (!processesAwaitingGrant.isEmpty()) {
+        List.copyOf(processesAwaitingGrant.values())
+            .forEach(process -> process.recordGrant(renewalSentNanos));
+      }
     }
   }
 
@@ -229,7 +236,7 @@ public final class TaskSupervisor implements Driver {
     List.copyOf(tasks.values()).forEach(SupervisedTask::enforceLease);
   }
 
-  private final class SupervisedTask implements ProcessListener, HealthMonitor.Listener {
+  private final class SupervisedTask implements RestartingProcess.Listener, HealthMonitor.Listener {
     private TaskLaunch launch;
     private TaskReport report = TaskReport.getDefaultInstance();
 
@@ -265,7 +272,10 @@ public final class TaskSupervisor implements Driver {
       long shortestNanos = MILLISECONDS.toNanos(liveTaskCountByLeaseMs.firstIntKey());
       scheduleLeaseCheck(
           computeKillNanos(shortestNanos) - shortestNanos / STOP_SIGNAL_LEASE_DIVISOR);
-      process = runtime.createProcess(launch, this);
+      process =
+          launch.hasRestart()
+              ? new RestartingProcess(loop, runtime, launch, this)
+              : runtime.createProcess(launch, this);
       process.start();
     }
 
@@ -295,6 +305,7 @@ public final class TaskSupervisor implements Driver {
 
     @Override
     public void onStarted() {
+      boolean isRestart = started;
       started = true;
       if (process == null || stopReason != StopReason.NONE) {
         return;
@@ -302,12 +313,13 @@ public final class TaskSupervisor implements Driver {
       scheduleTimeout();
       boolean healthy = HealthMonitor.isHealthyAtStart(launch);
       if (!healthy) {
-        healthMonitor = new HealthMonitor(loop, launch, process, this);
+        healthMonitor = new HealthMonitor(loop, launch, process, this, isRestart);
       }
       publishReport(TaskReport.newBuilder().setHealthy(healthy));
     }
 
-    void enforceLease() {
+    @Override
+    public void enforceLease() {
       if (!live) {
         return;
       }
@@ -388,8 +400,16 @@ public final class TaskSupervisor implements Driver {
     }
 
     @Override
+    public void onExitWithheld(RestartingProcess exited, String detail) {
+      cancelTimers();
+      processesAwaitingGrant.put(launch.getTaskId(), exited);
+      publishReport(TaskReport.newBuilder().setAwaitsGrant(true).setDetail(detail));
+    }
+
+    @Override
     public void onExited(StopReason reason, int exitCode, String detail) {
       process = null;
+      processesAwaitingGrant.remove(launch.getTaskId());
       cancelTimers();
       setLive(false);
       TaskReport.Builder result = createResult(reason, exitCode, detail);

@@ -16,7 +16,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -40,7 +42,8 @@ final class TaskDirectoryCollector {
   private static final Logger logger = LoggerFactory.getLogger(TaskDirectoryCollector.class);
 
   private final WorkerDirectory directory;
-  private final Set<Long> runningTaskIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, CompletableFuture<Boolean>> releasesByTask = new ConcurrentHashMap<>();
+  private final Set<Long> runningTaskIds = releasesByTask.keySet();
 
   /** Of ended tasks, which are measured once. Guarded by this. */
   private Map<Long, Usage> usagesByTask = Map.of();
@@ -49,13 +52,17 @@ final class TaskDirectoryCollector {
     this.directory = directory;
   }
 
+  /** For a restart in place, waits until the earlier run has released the directory. */
   void retainDirectory(long taskId) {
-    runningTaskIds.add(taskId);
+    CompletableFuture<Boolean> earlier;
+    while ((earlier = releasesByTask.putIfAbsent(taskId, new CompletableFuture<>())) != null) {
+      earlier.join();
+    }
   }
 
   void releaseDirectory(long taskId) {
     recordEnd(taskId);
-    runningTaskIds.remove(taskId);
+    Optional.ofNullable(releasesByTask.remove(taskId)).ifPresent(release -> release.complete(true));
   }
 
   /**
@@ -127,9 +134,7 @@ final class TaskDirectoryCollector {
       }
       Path taskDirectory = directory.getTaskDirectory(taskId);
       FileTime endedAt = Files.getLastModifiedTime(taskDirectory);
-      for (Path path : directory.listTaskSubdirectories(taskId)) {
-        Directories.deleteTree(path);
-      }
+      directory.deleteTaskFiles(taskId);
       Files.setLastModifiedTime(taskDirectory, endedAt);
     } catch (IOException e) {
       logger.warn("cannot delete the directory of task {}: {}", taskId, e.toString());

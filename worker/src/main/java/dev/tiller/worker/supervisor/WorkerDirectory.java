@@ -133,10 +133,11 @@ public record WorkerDirectory(Path root) {
     return TaskLog.forStream(Files.isSymbolicLink(link) ? link : getTaskDirectory(taskId), stderr);
   }
 
-  /** Returns the task's subdirectories, except that of its logs. */
-  List<Path> listTaskSubdirectories(long taskId) throws IOException {
+  /** Deletes the task's subdirectories, except that of its logs. */
+  public void deleteTaskFiles(long taskId) throws IOException {
     try (Stream<Path> paths = Files.list(getTaskDirectory(taskId))) {
-      return paths.filter(Files::isDirectory).filter(path -> !path.endsWith(LOGS)).toList();
+      Directories.deleteTrees(
+          paths.filter(Files::isDirectory).filter(path -> !path.endsWith(LOGS)).toList());
     }
   }
 

@@ -20,7 +20,7 @@ class HealthMonitorTest {
   void startMonitor() {
     TaskLaunch.Builder launch = TaskLaunch.newBuilder().setMinHealthyMs(30_000);
     launch.getTemplateBuilder().getHealthCheckBuilder().setIntervalMs(1000).setFailureThreshold(3);
-    var _ = new HealthMonitor(loop, launch.build(), task, task);
+    var _ = new HealthMonitor(loop, launch.build(), task, task, /* isRestart= */ false);
   }
 
   private void failOneCheck() {

@@ -123,12 +123,16 @@ public record TaskLog(Path directory, String streamName) {
     private void appendBytes(ByteBuffer data) throws IOException {
       while (data.hasRemaining()) {
         if (segment == null) {
-          Files.deleteIfExists(getSegment(offset - segmentCount * segmentBytes));
-          segment =
-              FileChannel.open(
-                  getSegment(offset), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          if (offset == 0) {
+            // A task that restarts in place continues its log.
+            offset = readChunk(Long.MAX_VALUE, 0).nextOffset();
+          }
+          long segmentOffset = offset - offset % segmentBytes;
+          Files.deleteIfExists(getSegment(segmentOffset - segmentCount * segmentBytes));
+          Path file = getSegment(segmentOffset);
+          segment = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
           // A log shipper may read it through a host volume.
-          Files.setAttribute(getSegment(offset), "unix:mode", 0644);
+          Files.setAttribute(file, "unix:mode", 0644);
         }
         int length = (int) Math.min(data.remaining(), segmentBytes - offset % segmentBytes);
         int writtenBytes = segment.write(data.slice(data.position(), length));

@@ -130,10 +130,17 @@ public final class TaskProcesses {
   }
 
   private void createDirectories(TaskFiles files, Sandbox mainSandbox) throws IOException {
-    // Only another cluster's task can have had this id.
-    task.directory().deleteTaskDirectory(task.getId());
-    Files.createDirectory(task.getTaskDirectory());
-    task.directory().createLogDirectory(task.launch());
+    int restartCount = task.launch().getRestartCount();
+    if (restartCount > 0 && Files.exists(task.getTaskDirectory())) {
+      // The earlier run may have left links where the supervisor writes.
+      task.directory().deleteTaskFiles(task.getId());
+      logs.appendError("restart %d in place, as the servers do not answer".formatted(restartCount));
+    } else {
+      // Only another cluster's task can have had this id.
+      task.directory().deleteTaskDirectory(task.getId());
+      Files.createDirectory(task.getTaskDirectory());
+      task.directory().createLogDirectory(task.launch());
+    }
     files.createWorkDirectory();
     TaskVolumes.createMountParents(task, files.owner());
     TaskVolumes.createSlotVolumes(task, mainSandbox);

@@ -1,0 +1,60 @@
+package dev.tiller.worker;
+
+import static dev.tiller.worker.Launches.createLaunch;
+import static dev.tiller.worker.Launches.setLease;
+import static dev.tiller.worker.TestGateway.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.RestartPolicy;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.TestWorker.User;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+final class RestartInPlaceTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void serviceOfACutOffWorkerRestartsWithFreshFilesAndItsLog(User user) throws Exception {
+    Path linkTarget = Files.writeString(directory.resolve("link-target"), "unchanged");
+    String script = "cat config; ln -sf %s config; exec sleep 1000".formatted(linkTarget);
+    TaskLaunch.Builder launch =
+        setLease(createLaunch(1, "sh", "-c", script), 300_000)
+            .setRestart(RestartPolicy.newBuilder().setDelayMs(1000).setMaxDelayMs(60_000));
+    launch
+        .getTemplateBuilder()
+        .addFiles(InlineFile.newBuilder().setPath("config").setContent("run\n"));
+    try (var worker = new TestWorker(user, directory, false)) {
+      worker.gateway.launchTask(launch);
+      worker.gateway.waitForReport(1, TaskReport::getHealthy);
+      waitUntil("the first run", () -> worker.listSleepProcesses().size() == 1);
+      ProcessHandle first = worker.listSleepProcesses().getFirst();
+
+      worker.gateway.setCutOff(true);
+      first.destroyForcibly();
+      waitUntil(
+          "the second run",
+          () -> worker.listSleepProcesses().stream().anyMatch(other -> !other.equals(first)));
+      worker.gateway.setCutOff(false);
+      worker.gateway.waitForRenewal();
+
+      assertThat(worker.gateway.readStdout(1)).isEqualTo("run\nrun\n");
+      assertThat(worker.gateway.readLog(1, true).getData().toStringUtf8())
+          .contains("tiller: restart 1 in place");
+      assertThat(linkTarget).hasContent("unchanged");
+
+      worker.listSleepProcesses().getFirst().destroyForcibly();
+      assertThat(worker.gateway.waitForEnd(1).getStopReason()).isEqualTo(StopReason.FAILED);
+    }
+  }
+}
