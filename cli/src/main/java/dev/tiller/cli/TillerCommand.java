@@ -15,6 +15,8 @@ import dev.tiller.cli.job.EventsCommand;
 import dev.tiller.cli.job.JobCommands;
 import dev.tiller.cli.job.TaskCommands;
 import dev.tiller.cli.job.VolumeCommands;
+import dev.tiller.cli.release.ApplyCommand;
+import dev.tiller.cli.release.ReleaseCommands;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
@@ -48,6 +50,8 @@ import picocli.CommandLine.ScopeType;
 public final class TillerCommand {
   private static final List<Class<?>> COMMAND_CLASSES =
       List.of(
+          ApplyCommand.class,
+          ReleaseCommands.class,
           JobCommands.class,
           TaskCommands.class,
           VolumeCommands.class,

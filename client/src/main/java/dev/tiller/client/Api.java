@@ -84,6 +84,7 @@ public final class Api {
       List.of(
           "/v1/jobs",
           "/v1/batch",
+          "/v1/releases",
           "/v1/tasks",
           "/v1/discovery",
           "/v1/events",
@@ -503,23 +504,23 @@ public final class Api {
     return "/v1/workers/" + encodeComponent(name);
   }
 
-  private static <T> ApiRequest<T> createRead(String path, Function<HttpReply, T> decoder) {
+  static <T> ApiRequest<T> createRead(String path, Function<HttpReply, T> decoder) {
     return new ApiRequest<>("GET", path, null, decoder, false);
   }
 
-  private static <T> ApiRequest<Page<T>> createList(String path, Class<T> itemType) {
+  static <T> ApiRequest<Page<T>> createList(String path, Class<T> itemType) {
     JavaType pageType =
         ApiJson.MAPPER.getTypeFactory().constructParametricType(Page.class, itemType);
     return createRead(path, reply -> ApiJson.MAPPER.readValue(reply.body(), pageType));
   }
 
-  private static <T> ApiRequest<T> createWrite(
+  static <T> ApiRequest<T> createWrite(
       String method, String path, @Nullable Object body, Class<T> resultType) {
     byte[] content = body == null ? null : ApiJson.MAPPER.writeValueAsBytes(body);
     return new ApiRequest<>(method, path, content, createDecoder(resultType), true);
   }
 
-  private static <T> Function<HttpReply, T> createDecoder(Class<T> type) {
+  static <T> Function<HttpReply, T> createDecoder(Class<T> type) {
     return reply -> ApiJson.MAPPER.readValue(reply.body(), type);
   }
 }

@@ -8,10 +8,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of the differences between two versions of a job. */
-final class Diffs {
+public final class Diffs {
   private Diffs() {}
 
-  static String renderDiff(List<FieldChange> changes) {
+  public static String renderDiff(List<FieldChange> changes) {
     return changes.stream()
         .flatMap(change -> renderChange(change).stream())
         .map(line -> "  " + Formats.escapeControlCharacters(line) + "\n")

@@ -3,10 +3,10 @@ package dev.tiller.cli.job;
 import picocli.CommandLine.Option;
 
 /** The option that lets a job change without its images' registries. */
-final class DigestOption {
+public final class DigestOption {
   @Option(
       names = "--keep-digests",
       description =
           "Each image tag that the job already has keeps its digest, and its registry is not asked.")
-  boolean keepsDigests;
+  public boolean keepsDigests;
 }

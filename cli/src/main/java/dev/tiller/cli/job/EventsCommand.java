@@ -57,7 +57,7 @@ public final class EventsCommand implements Runnable {
   }
 
   private static String describeEvent(Event event) {
-    return "%s  %-18s %s%s%s%s"
+    return "%s  %-18s %s%s%s%s%s"
         .formatted(
             Formats.formatValue(event.time()),
             event.type(),
@@ -65,6 +65,11 @@ public final class EventsCommand implements Runnable {
                 ? ""
                 : "job="
                     + Namespaces.qualifyName(requireNonNull(event.namespace()), event.job())
+                    + " ",
+            event.release() == null
+                ? ""
+                : "release="
+                    + Namespaces.qualifyName(requireNonNull(event.namespace()), event.release())
                     + " ",
             event.taskId() == null ? "" : "task=" + event.taskId() + " ",
             event.worker() == null ? "" : "worker=" + event.worker() + " ",

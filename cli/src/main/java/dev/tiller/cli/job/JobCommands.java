@@ -56,12 +56,13 @@ public final class JobCommands {
       @Parameters(paramLabel = "FILE", arity = "1..*", description = FILE_DESCRIPTION)
           List<Path> files,
       @Mixin VersionOption expectedVersion,
+      @Mixin VariableOptions variables,
       @Mixin DigestOption digests,
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    List<JobFileEntry> entries = JobFiles.readValidJobs(files, client);
+    List<JobFileEntry> entries = JobFiles.readValidJobs(files, variables.readVariables(), client);
     if (entries.size() > 1 && expectedVersion.value != null && expectedVersion.value != 0) {
       throw new CommandException(
           "--expected-version=%d applies to one job, but the files hold %d"
@@ -79,11 +80,15 @@ public final class JobCommands {
   void planJobs(
       @Parameters(paramLabel = "FILE", arity = "1..*", description = FILE_DESCRIPTION)
           List<Path> files,
+      @Mixin VariableOptions variables,
       @Mixin DigestOption digests,
       @Mixin ClientOptions client,
       @Mixin Output output) {
     List<JobPlan> plans =
-        JobFiles.planJobs(client, JobFiles.readValidJobs(files, client), digests.keepsDigests);
+        JobFiles.planJobs(
+            client,
+            JobFiles.readValidJobs(files, variables.readVariables(), client),
+            digests.keepsDigests);
     output.printResult(
         plans, () -> plans.stream().map(JobViews::renderPlan).collect(Collectors.joining("\n")));
   }

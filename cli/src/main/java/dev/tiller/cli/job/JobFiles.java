@@ -33,14 +33,15 @@ final class JobFiles {
    * Reads {@code files}, where "-" is standard input. Reports every invalid file and job, and then
    * throws if there is one. It needs no server.
    */
-  static List<JobFileEntry> readValidJobs(List<Path> files, ClientOptions client) {
+  static List<JobFileEntry> readValidJobs(
+      List<Path> files, JobVariables variables, ClientOptions client) {
     Map<String, JobFileEntry> entriesByName = new LinkedHashMap<>();
     int invalidFileCount = 0;
     int invalidJobCount = 0;
     int jobCount = 0;
     for (Path file : files) {
       try {
-        for (JobFileEntry entry : readFile(file)) {
+        for (JobFileEntry entry : readFile(file, variables)) {
           jobCount++;
           String problem = findProblem(entry, client, entriesByName);
           if (problem != null) {
@@ -74,13 +75,14 @@ final class JobFiles {
         : Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
   }
 
-  private static List<JobFileEntry> readFile(Path file) throws IOException {
+  private static List<JobFileEntry> readFile(Path file, JobVariables variables) throws IOException {
     if (Files.isDirectory(file)) {
-      throw new CommandException(file + " is a directory; name the job files in it");
+      throw new CommandException(
+          file + " is a directory; name the job files in it, or use `tiller apply`");
     }
     return file.toString().equals("-")
-        ? JobFileReader.readJobs(System.in, "stdin")
-        : JobFileReader.readJobs(file);
+        ? JobFileReader.readJobs(System.in, "stdin", variables)
+        : JobFileReader.readJobs(file, variables);
   }
 
   /** Also adds {@code entry} to {@code entriesByName}. */

@@ -186,7 +186,8 @@ public final class ClientOptions {
         .withMinHedgeDelay(MIN_HEDGE_DELAY);
   }
 
-  TillerClient getClient() {
+  /** Its requests get no key from --idempotency-key. */
+  public TillerClient getClient() {
     if (client == null) {
       client = new TillerClient(createConfig());
       // The JVM delays its exit by 300 ms while a thread is in a system call, as the client's is.

@@ -1,8 +1,15 @@
 package dev.tiller.cli.support;
 
-/** Ends a command with a message for the user and without a stack trace. */
+/** A command failed for a reason that its message explains to the user. */
 public final class CommandException extends RuntimeException {
+  final int exitCode;
+
   public CommandException(String message) {
+    this(message, ExitCodes.FAILURE);
+  }
+
+  public CommandException(String message, int exitCode) {
     super(message);
+    this.exitCode = exitCode;
   }
 }

@@ -12,6 +12,9 @@ public final class ExitCodes {
   /** A job is saved, but some of its tasks fit on no worker. */
   public static final int BLOCKED = 4;
 
+  /** A dry run has found changes, all of which would be accepted. */
+  public static final int CHANGES = 5;
+
   /** The reader of standard output has exited. A shell gives SIGPIPE this status. */
   public static final int BROKEN_PIPE = 141;
 

@@ -28,13 +28,13 @@ public final class Failures {
         printError(request.getMessage());
         yield getExitCode(request);
       }
-      case NoSuchFileException file -> printError(file.getFile() + " does not exist");
-      case AccessDeniedException file -> printError(file.getFile() + ": permission denied");
-      case FileAlreadyExistsException file -> printError(file.getFile() + " already exists");
-      case CommandException _,
-          JobFileException _,
+      case IOException file -> printError(describeFileFailure(file));
+      case CommandException command -> {
+        printError(command.getMessage());
+        yield command.exitCode;
+      }
+      case JobFileException _,
           InvalidFieldException _,
-          IOException _,
           TimeoutException _,
           IllegalArgumentException _ ->
           printError(failure.getMessage());
@@ -43,6 +43,15 @@ public final class Failures {
         System.err.print(Throwables.getStackTraceAsString(failure));
         yield ExitCodes.FAILURE;
       }
+    };
+  }
+
+  public static String describeFileFailure(IOException failure) {
+    return switch (failure) {
+      case NoSuchFileException file -> file.getFile() + " does not exist";
+      case AccessDeniedException file -> file.getFile() + ": permission denied";
+      case FileAlreadyExistsException file -> file.getFile() + " already exists";
+      default -> String.valueOf(failure.getMessage());
     };
   }
 

@@ -13,10 +13,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -38,19 +41,44 @@ public final class JobFileReader {
 
   private JobFileReader() {}
 
+  public static boolean hasJobFileExtension(Path file) {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    return name.endsWith(".yaml") || name.endsWith(".yml") || name.endsWith(".json");
+  }
+
   public static List<JobFileEntry> readJobs(Path file) throws IOException {
+    return readJobs(file, UnaryOperator.identity());
+  }
+
+  /**
+   * Passes the tree of each job, whose scalars are strings or null, through {@code preprocessor}.
+   * That may throw an {@link InvalidFieldException}, which is reported with the field's line.
+   */
+  public static List<JobFileEntry> readJobs(Path file, UnaryOperator<JsonNode> preprocessor)
+      throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return readJobs(input, file.toString());
+      return readJobs(input, file.toString(), preprocessor);
     }
   }
 
   /** Reads {@code input} to its end. Error messages start with {@code sourceName}. */
   public static List<JobFileEntry> readJobs(InputStream input, String sourceName)
       throws IOException {
-    return parseJobs(input.readNBytes(MAX_FILE_BYTES + 1), sourceName);
+    return readJobs(input, sourceName, UnaryOperator.identity());
+  }
+
+  public static List<JobFileEntry> readJobs(
+      InputStream input, String sourceName, UnaryOperator<JsonNode> preprocessor)
+      throws IOException {
+    return parseJobs(input.readNBytes(MAX_FILE_BYTES + 1), sourceName, preprocessor);
   }
 
   public static List<JobFileEntry> parseJobs(byte[] content, String sourceName) {
+    return parseJobs(content, sourceName, UnaryOperator.identity());
+  }
+
+  private static List<JobFileEntry> parseJobs(
+      byte[] content, String sourceName, UnaryOperator<JsonNode> preprocessor) {
     String text = decodeText(content, sourceName);
     List<SourceDocument> documents =
         parseDocuments(text, sourceName).stream().flatMap(JobFileReader::removeExtensions).toList();
@@ -59,7 +87,7 @@ public final class JobFileReader {
     }
     Map<String, JobFileEntry> entries = new LinkedHashMap<>();
     for (SourceDocument document : documents) {
-      JobFileEntry entry = bindJob(document, sourceName);
+      JobFileEntry entry = bindJob(document, sourceName, preprocessor);
       JobFileEntry earlier = entries.putIfAbsent(entry.formatQualifiedName(), entry);
       if (earlier != null) {
         throw new JobFileException(
@@ -86,7 +114,7 @@ public final class JobFileReader {
   }
 
   /** Selects the parser for each document. The YAML ones share a parser, and so their anchors. */
-  private static List<SourceDocument> parseDocuments(String text, String sourceName) {
+  static List<SourceDocument> parseDocuments(String text, String sourceName) {
     String[] parts = DOCUMENT_SEPARATOR.splitWithDelimiters(text, -1);
     if (parts.length == 1 && JSON_START.matcher(text).lookingAt()) {
       return JsonSource.parseDocuments(text, sourceName);
@@ -130,10 +158,11 @@ public final class JobFileReader {
     }
   }
 
-  private static JobFileEntry bindJob(SourceDocument document, String sourceName) {
+  private static JobFileEntry bindJob(
+      SourceDocument document, String sourceName, UnaryOperator<JsonNode> preprocessor) {
     InvalidFieldException invalid;
     try {
-      JobDefinition definition = DEFINITION_READER.readValue(document.tree());
+      JobDefinition definition = DEFINITION_READER.readValue(preprocessor.apply(document.tree()));
       if (definition == null || definition.name() == null) {
         invalid = new InvalidFieldException("name", "is required");
       } else if (document.tree().path("count").isNull()) {
@@ -144,6 +173,8 @@ public final class JobFileReader {
       }
     } catch (JacksonException failure) {
       invalid = InvalidFieldException.from(failure);
+    } catch (InvalidFieldException failure) {
+      invalid = failure;
     }
     int line = JobFileEntry.findLine(document.fieldLines(), invalid.getField());
     throw new JobFileException(sourceName, line, String.valueOf(invalid.getMessage()));

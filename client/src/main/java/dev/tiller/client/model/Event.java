@@ -17,4 +17,5 @@ public record Event(
     @Nullable Long taskId,
     @Nullable String worker,
     String message,
-    @Nullable String namespace) {}
+    @Nullable String namespace,
+    @Nullable String release) {}

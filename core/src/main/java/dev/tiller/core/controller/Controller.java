@@ -21,6 +21,8 @@ import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.controller.queue.WorkQueue;
+import dev.tiller.core.controller.releases.ReleaseCommands;
+import dev.tiller.core.controller.releases.ReleaseRoller;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
@@ -72,6 +74,7 @@ public final class Controller {
   private final long termMarkId;
   private final KeyRetention keyRetention;
   private final TokenSweep tokenSweep;
+  private final ReleaseRoller releases;
 
   public Controller(
       ProposedState proposed,
@@ -109,6 +112,7 @@ public final class Controller {
     this.termMarkId = random.nextLong() | 1;
     this.keyRetention = new KeyRetention(proposed);
     this.tokenSweep = new TokenSweep(proposed);
+    this.releases = new ReleaseRoller(proposed, work, steps, this::decideGuarded);
     scheduler.recoverQueue();
   }
 
@@ -217,6 +221,7 @@ public final class Controller {
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());
+      case RELEASE -> ReleaseCommands.decideCommand(proposed, command);
       case PUT_SECRET -> SecretCommands.putSecret(proposed, command.getPutSecret());
       case DELETE_SECRET -> SecretCommands.deleteSecret(proposed, command.getDeleteSecret());
       case RELEASE_HOLD -> Epochs.confirmRelease(proposed);
@@ -354,6 +359,7 @@ public final class Controller {
         });
     steps.runStep(StepKind.COLLECTION, keyRetention::advanceGeneration);
     steps.runStep(StepKind.COLLECTION, tokenSweep::rewriteTokens);
+    releases.handleTimers();
   }
 
   /**
@@ -395,6 +401,7 @@ public final class Controller {
     leaseMonitor.forgetCheckedWorkers();
     keyRetention.restartCopying();
     tokenSweep.restartSweep();
+    releases.retryEntry(entry);
     for (Transaction transaction : entry.getTransactionsList()) {
       for (JobWrite write : transaction.getJobWritesList()) {
         placements.retryJob(write.getName());

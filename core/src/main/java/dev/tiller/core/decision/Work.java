@@ -26,7 +26,7 @@ public final class Work {
   public static final int MAX_DEBT = 10 * MILLISECOND;
 
   /** Every server transfers, stores and parses an entry's bytes, at about 160 MB/s. */
-  private static final int LOG_BYTES_PER_UNIT = 16;
+  public static final int LOG_BYTES_PER_UNIT = 16;
 
   public static final int STEP = 20;
   public static final int SLOT_CLASSIFICATION = 2;

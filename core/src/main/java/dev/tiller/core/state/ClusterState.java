@@ -21,6 +21,7 @@ import dev.tiller.core.state.apply.SerialTransactionException;
 import dev.tiller.core.state.collections.HashTrie;
 import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.core.state.collections.StringMap;
+import dev.tiller.core.state.releases.ReleaseStore;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
 import java.util.Iterator;
@@ -63,6 +64,7 @@ public final class ClusterState {
   public NamespaceTable namespaces = NamespaceTable.EMPTY;
   public AuditLog auditLog = AuditLog.EMPTY;
   public SecretStore secrets = SecretStore.EMPTY;
+  public ReleaseStore releases = ReleaseStore.EMPTY;
   public List<Incident> incidents = List.of();
   public IdempotencyGeneration previousGeneration;
   public IdempotencyGeneration currentGeneration;
@@ -92,6 +94,7 @@ public final class ClusterState {
     renewalSequences = source.renewalSequences;
     tokens = source.tokens;
     secrets = source.secrets;
+    releases = source.releases;
     namespaces = source.namespaces;
     auditLog = source.auditLog;
     incidents = source.incidents;
@@ -298,6 +301,10 @@ public final class ClusterState {
 
   public SecretStore getSecrets() {
     return secrets;
+  }
+
+  public ReleaseStore getReleases() {
+    return releases;
   }
 
   /** Returns the latest incidents, oldest first. */

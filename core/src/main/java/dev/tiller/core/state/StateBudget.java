@@ -75,6 +75,7 @@ public final class StateBudget {
         + state.contents.getChunkCount() * CHUNK_BYTES
         + state.tokens.size() * TOKEN_BYTES
         + state.secrets.getChargeBytes()
+        + state.releases.getChargeBytes()
         + state.systemSlotChargeBytes * state.workers.size();
   }
 

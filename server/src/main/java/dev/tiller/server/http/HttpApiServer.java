@@ -16,6 +16,7 @@ import dev.tiller.server.http.endpoints.JobReadEndpoints;
 import dev.tiller.server.http.endpoints.JobWriteEndpoints;
 import dev.tiller.server.http.endpoints.MonitoringEndpoints;
 import dev.tiller.server.http.endpoints.NamespaceEndpoints;
+import dev.tiller.server.http.endpoints.ReleaseEndpoints;
 import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
@@ -160,6 +161,7 @@ public final class HttpApiServer implements AutoCloseable {
             keyFile, System.getenv().getOrDefault(RegistryCredentials.NAMESPACES_VARIABLE, ""));
     List<Route> routes = new ArrayList<>(new JobWriteEndpoints(images).createRoutes());
     routes.addAll(new JobReadEndpoints(images).createRoutes());
+    routes.addAll(ReleaseEndpoints.createRoutes(images));
     var tasks = new TaskEndpoints(node, logs);
     routes.addAll(tasks.createRoutes());
     routes.addAll(new ExecEndpoints(tasks).createRoutes());

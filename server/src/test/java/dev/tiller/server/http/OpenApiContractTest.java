@@ -156,8 +156,36 @@ class OpenApiContractTest {
     callOperation("transferLeader", "", "{\"server_id\": 1}", 200);
     callOperation("stopJobs", "", "{\"names\": [\"nightly\"], \"purge\": true}", 200);
     callOperation("stopJob", "web", null, 200);
+    callReleaseOperations();
 
     assertThat(calledIds).containsExactlyInAnyOrderElementsOf(operations.keySet());
+  }
+
+  private void callReleaseOperations() {
+    callOperation(
+        "uploadChanges",
+        "shop",
+        """
+        {"upload_id": "1", "list_changes": true, "jobs": [{"fingerprint": "f", "definition":
+          {"name": "web", "command": ["run"], "count": 0}}]}
+        """,
+        200);
+    String request = "{\"upload_id\": \"1\", \"change_count\": 1, \"expected_generation\": 0}";
+    callOperation("planApply", "shop", request, 200);
+    callOperation("applyRelease", "shop", request, 200);
+    ApiFixture.awaitValue(
+        () -> parseBody(api.sendRequest("GET", "/v1/releases/shop", null)).get("status").asString(),
+        "succeeded"::equals);
+    for (String id :
+        List.of(
+            "listReleases", "getRelease", "listReleaseChanges", "listReleaseJobs", "planRevert")) {
+      callOperation(id, "shop", null, 200);
+    }
+    callOperation("promoteRelease", "shop", null, 409);
+    callOperation("discardUpload", "shop", null, 400);
+    callOperation("revertRelease", "shop", "{\"max_parallel_jobs\": 2}", 200);
+    callOperation("haltRelease", "shop", null, 200);
+    callOperation("deleteRelease", "shop", null, 200);
   }
 
   @Test

@@ -21,7 +21,11 @@ public final class Admission {
     ProposedState.Savepoint savepoint = proposed.createSavepoint();
     CommandResult result = decide.apply(command);
     String name =
-        command.hasPutSecret() ? command.getPutSecret().getName() : Commands.getJobName(command);
+        switch (command.getKindCase()) {
+          case PUT_SECRET -> command.getPutSecret().getName();
+          case RELEASE -> command.getRelease().getName();
+          default -> Commands.getJobName(command);
+        };
     String refusal =
         name.isEmpty()
             ? StateBudget.findRefusal(savepoint.state(), proposed.getState())

@@ -55,6 +55,7 @@ public final class Commands {
     String name =
         switch (command.getKindCase()) {
           case REMOVE_WORKER -> command.getRemoveWorker().getName();
+          case RELEASE -> command.getRelease().getName();
           case DELETE_NAMESPACE -> command.getDeleteNamespace().getName();
           default -> getJobName(command);
         };

@@ -27,6 +27,7 @@ public final class FeatureGate {
               "restart.at_most_once",
               command -> command.getPutJob().getSpec().getRestart().getAtMostOnce()),
           new Feature("labels", command -> command.getPutJob().getSpec().getLabelsCount() > 0),
+          new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 
   private FeatureGate() {}

@@ -9,6 +9,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Release;
 import dev.tiller.core.model.RetainedLimits;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Token;
@@ -95,6 +96,15 @@ public final class NamespaceCommands {
           "namespace=%s still has secret=%s; delete its secrets first",
           name,
           Namespaces.getLocalName(secret.getName()));
+    }
+    // A revert could otherwise create jobs in a later namespace of this name.
+    Release release = state.getReleases().findReleaseInNamespace(name);
+    if (release != null) {
+      return Results.createError(
+          Code.CONFLICT,
+          "release=%s still uses namespace=%s; delete it first, with `tiller release delete`",
+          release.getName(),
+          name);
     }
     CommandResult refusal = volumes.releaseVolumes(name);
     if (refusal != null) {

@@ -12,6 +12,8 @@ public enum StepKind {
   PLACEMENT,
   /** The search for the jobs that changed workers concern. */
   WORKER_CHANGES,
+  /** The next changes of the release that is the subject, and the outcomes of earlier ones. */
+  RELEASE,
   LEASES,
   TIMERS,
   /** A new leader's search for jobs with unfinished work. */

@@ -5,6 +5,7 @@ import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
@@ -48,6 +49,11 @@ public record EntrySummary(
         jobNames.add(write.getName());
         namespaces.add(Namespaces.getNamespace(write.getName()));
         addStarts(write, starts);
+      }
+      for (ReleaseWrite write : transaction.getReleaseWritesList()) {
+        if (write.getStatusChanged()) {
+          namespaces.add(Namespaces.getNamespace(write.getName()));
+        }
       }
       for (Incident incident : transaction.getIncidentsList()) {
         String subject = incident.getSubject();

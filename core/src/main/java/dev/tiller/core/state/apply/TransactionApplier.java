@@ -14,6 +14,7 @@ import dev.tiller.core.state.IdempotencyGeneration;
 import dev.tiller.core.state.InvariantViolationException;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.releases.ReleaseWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,9 @@ public final class TransactionApplier {
     }
     for (String name : transaction.getDeletedSecretNamesList()) {
       replaceSecret(name, null);
+    }
+    for (int index = 0; index < transaction.getReleaseWritesCount(); index++) {
+      ReleaseWriter.applyWrite(state, transaction.getReleaseWrites(index));
     }
     if (transaction.getIncidentsCount() > 0) {
       appendIncidents();

@@ -49,6 +49,8 @@ final class ClusterIndexes {
     for (Secret secret : state.secrets) {
       StateBudget.chargeNamespace(rebuilt, secret.getName(), SecretStore.chargeSecret(secret), 0);
     }
+    state.releases.forEachCharge(
+        (name, bytes) -> StateBudget.chargeNamespace(rebuilt, name, bytes, 0));
     return rebuilt;
   }
 }

@@ -87,6 +87,7 @@ public final class RecordHashes {
           state.namespaces.records.values(),
           next.namespaces.records.values());
     }
+    next.releases.forEachChangedHash(state.releases, this::replaceHash);
     if (next.secrets != state.secrets) {
       replaceRecords(Digests.SECRET_SEED, state.secrets, next.secrets);
     }

@@ -166,6 +166,7 @@ public final class Scrubber {
             digest +=
                 Digests.hashRenewal(workerId, state.getRenewalSequence(workerId))
                     - Digests.hashRenewal(workerId, previous.getRenewalSequence(workerId)));
+    digest += state.releases.computeDigestChange(previous.releases);
     if (state.secrets != previous.secrets) {
       digest += state.secrets.computeDigest() - previous.secrets.computeDigest();
     }

@@ -7,6 +7,7 @@ import dev.tiller.core.model.AuditWrite;
 import dev.tiller.core.model.ContentList;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
@@ -17,6 +18,7 @@ import dev.tiller.core.state.IdempotencyGeneration;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.core.state.releases.ReleaseStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -103,6 +105,10 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     digest += state.secrets.computeDigest();
     for (Secret secret : state.secrets) {
       output.writeMessage(startTransaction().addPutSecrets(secret).build());
+    }
+    digest += state.releases.computeDigestChange(ReleaseStore.EMPTY);
+    for (ReleaseWrite write : state.releases.listWrites()) {
+      output.writeMessage(startTransaction().addReleaseWrites(write).build());
     }
     for (WorkerState worker : state.workers.toList()) {
       digest += Digests.hashWorker(state, worker);

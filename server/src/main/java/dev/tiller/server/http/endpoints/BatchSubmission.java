@@ -112,7 +112,7 @@ final class BatchSubmission {
   }
 
   /** A 503 with a field says that the item's registry is unavailable. */
-  private static boolean failsRequest(Problem problem) {
+  static boolean failsRequest(Problem problem) {
     return problem.status() == 401
         || problem.status() == 429
         || (problem.status() > 500 && problem.field() == null);

@@ -129,7 +129,7 @@ public final class EventEndpoints {
 
     private boolean matchesJob(Event event) {
       if (event.job() == null || event.namespace() == null) {
-        return job == null;
+        return job == null && (event.namespace() == null || coversNamespace(event.namespace()));
       }
       String name = Namespaces.qualifyName(event.namespace(), event.job());
       return inScope.test(name) && (job == null || job.equals(name));

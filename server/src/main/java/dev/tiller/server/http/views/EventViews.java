@@ -13,6 +13,8 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -108,6 +110,9 @@ public final class EventViews {
           "server ids "
               + transaction.getClusterInfo().getMembersList().stream().map(Member::getId).toList());
     }
+    transaction.getReleaseWritesList().stream()
+        .filter(ReleaseWrite::getStatusChanged)
+        .forEach(write -> addRelease(write.getRelease()));
     transaction.getIncidentsList().forEach(this::addIncident);
   }
 
@@ -321,7 +326,24 @@ public final class EventViews {
             taskId,
             worker,
             message,
-            job == null ? null : Namespaces.getNamespace(job)));
+            job == null ? null : Namespaces.getNamespace(job),
+            null));
+  }
+
+  private void addRelease(Release release) {
+    String namespace = Namespaces.getNamespace(release.getName());
+    events.add(
+        new Event(
+            sequence + "-" + events.size(),
+            time,
+            "release." + formatEnum(release.getStatus()),
+            null,
+            null,
+            null,
+            ReleaseViews.describeStatus(
+                release, other -> hasAllNamespaces || other.equals(namespace)),
+            namespace,
+            Namespaces.getLocalName(release.getName())));
   }
 
   private static @Nullable String removePrefix(String text, String prefix) {

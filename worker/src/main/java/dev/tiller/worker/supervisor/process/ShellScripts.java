@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * Finds the arguments of a command that a shell may parse as code. In doubt an argument counts as
  * code: a shell has the task's variables, and expands {@code ${NAME}} itself.
  */
-final class ShellScripts {
+public final class ShellScripts {
   private static final String DIRECTORY = "(\\S*/)?";
   private static final String VARIANT = "([-.]?(static|\\d[\\d.]*))?";
   private static final String POSIX_NAME = "r?(a|ba|bo|da|hu|(l|lo|m|o|pd)?k|o|po|y|ya|z)?sh";
@@ -45,7 +45,7 @@ final class ShellScripts {
    * Returns the indexes of the arguments that may be code. Both lists count, since a variable may
    * name the shell or one of its options.
    */
-  static BitSet findScripts(List<String> command, List<String> expandedCommand) {
+  public static BitSet findScripts(List<String> command, List<String> expandedCommand) {
     var scripts = new BitSet();
     markScripts(command, scripts);
     markScripts(expandedCommand, scripts);

@@ -1,0 +1,149 @@
+package dev.tiller.cli.job;
+
+import static dev.tiller.client.json.InvalidFieldException.appendField;
+import static dev.tiller.client.json.InvalidFieldException.appendIndex;
+
+import dev.tiller.client.jobfile.VariableFiles;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.worker.supervisor.process.ShellScripts;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Replaces $(var.NAME) in the strings of a parsed job, so that no value can change its structure.
+ * Where Tiller or a shell would later interpret a value, it is escaped or refused.
+ */
+public final class JobVariables implements UnaryOperator<JsonNode> {
+  private static final String MARKER = "$(var.";
+  private static final Pattern REFERENCE =
+      Pattern.compile("(\\$?)\\$\\(var\\.(?:(" + VariableFiles.NAME + ")\\))?");
+  private static final Pattern TASK_REFERENCE = Pattern.compile("\\$\\{[A-Za-z_][A-Za-z0-9_]*}");
+  private static final Pattern OPENING_BRACES = Pattern.compile("\\{+");
+
+  /** No shell and no usual delimiter of a template gives these characters a meaning. */
+  private static final Pattern INERT_VALUE = Pattern.compile("[\\p{L}\\p{N}_@+=:,./-]*");
+
+  private static final Set<String> COMMAND_FIELDS = Set.of("command", "args");
+
+  /** What interprets a string after this class. */
+  private enum Syntax {
+    NONE,
+    ARGUMENT,
+    SCRIPT,
+    TEMPLATE
+  }
+
+  private final Map<String, String> values;
+
+  JobVariables(Map<String, String> values) {
+    this.values = values;
+  }
+
+  /**
+   * Leaves {@code job} unchanged, since YAML aliases share its nodes.
+   *
+   * @throws InvalidFieldException for the first reference that has no usable value
+   */
+  @Override
+  public JsonNode apply(JsonNode job) {
+    return replaceNode(job, "", Syntax.NONE);
+  }
+
+  private static boolean hasReference(JsonNode node) {
+    if (node.isString()) {
+      return node.asString().contains(MARKER);
+    }
+    for (JsonNode child : node) {
+      if (hasReference(child)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private JsonNode replaceNode(JsonNode node, String path, Syntax syntax) {
+    if (!hasReference(node)) {
+      return node;
+    } else if (node.isString()) {
+      return JsonNodeFactory.instance.stringNode(replaceText(node.asString(), path, syntax));
+    } else if (node.isArray()) {
+      BitSet scripts = syntax == Syntax.ARGUMENT ? findScripts(node, path) : new BitSet();
+      ArrayNode array = JsonNodeFactory.instance.arrayNode();
+      for (JsonNode element : node) {
+        Syntax elementSyntax = scripts.get(array.size()) ? Syntax.SCRIPT : syntax;
+        array.add(replaceNode(element, appendIndex(path, array.size()), elementSyntax));
+      }
+      return array;
+    }
+    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    node.forEachEntry((name, child) ->
+        object.set(
+            name, replaceNode(child, appendField(path, name), getSyntax(path, name, child))));
+    return object;
+  }
+
+  /** A variable of the task may have the name of one of these fields. */
+  private static Syntax getSyntax(String parentPath, String name, JsonNode value) {
+    if (COMMAND_FIELDS.contains(name) && value.isArray()) {
+      return Syntax.ARGUMENT;
+    }
+    return name.equals("template") && parentPath.startsWith("files[")
+        ? Syntax.TEMPLATE
+        : Syntax.NONE;
+  }
+
+  private BitSet findScripts(JsonNode command, String path) {
+    List<String> arguments = new ArrayList<>();
+    for (JsonNode argument : command) {
+      String text = argument.isString() ? argument.asString() : "";
+      arguments.add(replaceText(text, appendIndex(path, arguments.size()), Syntax.NONE));
+    }
+    return ShellScripts.findScripts(arguments, arguments);
+  }
+
+  private String replaceText(String text, String path, Syntax syntax) {
+    return REFERENCE
+        .matcher(text)
+        .replaceAll(reference ->
+            Matcher.quoteReplacement(
+                reference.group(1).isEmpty()
+                    ? formatValue(reference.group(2), text, path, syntax)
+                    : reference.group().substring(1)));
+  }
+
+  private String formatValue(@Nullable String name, String text, String path, Syntax syntax) {
+    if (name == null) {
+      throw new InvalidFieldException(
+          path, "expected $(var.NAME); write $$(var. for the text $(var.");
+    }
+    String value = values.get(name);
+    if (value == null) {
+      throw new InvalidFieldException(
+          path, "variable %s has no value; set it with --var or --var-file".formatted(name));
+    } else if (syntax == Syntax.NONE || INERT_VALUE.matcher(value).matches()) {
+      return value;
+    } else if (syntax == Syntax.ARGUMENT) {
+      return TASK_REFERENCE.matcher(value).replaceAll("\\$$0");
+    } else if (syntax == Syntax.TEMPLATE && !text.contains("{{=")) {
+      return OPENING_BRACES.matcher(value).replaceAll("{{=<% %>=}}$0<%={{ }}=%>");
+    }
+    throw new InvalidFieldException(
+        path,
+        syntax == Syntax.SCRIPT
+            ? "the value of variable %s has characters that this shell script would interpret; put it in env, and use that in the script"
+                .formatted(name)
+            : "the value of variable %s has characters that may be this template's own delimiters; put it in env or in another file"
+                .formatted(name));
+  }
+}

@@ -1,0 +1,192 @@
+package dev.tiller.cli.release;
+
+import com.google.common.hash.Hashing;
+import dev.tiller.cli.job.JobVariables;
+import dev.tiller.cli.support.ClientOptions;
+import dev.tiller.cli.support.CommandException;
+import dev.tiller.cli.support.Failures;
+import dev.tiller.client.jobfile.JobFileEntry;
+import dev.tiller.client.jobfile.JobFileException;
+import dev.tiller.client.jobfile.JobFileReader;
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.JobDefinition;
+import dev.tiller.core.model.Namespaces;
+import java.io.IOException;
+import java.nio.file.FileSystemLoopException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the job files of a directory and its subdirectories, on all processors. */
+final class JobDirectory {
+  private static final Pattern VARIABLE_FILE_NAME = Pattern.compile("(?i)(.*\\.)?vars\\.[a-z]+");
+
+  /**
+   * One job. It lacks the lines of its fields, which would take most of the memory.
+   *
+   * @param name qualified
+   * @param jsonBytes the size of {@code definition} in a request
+   */
+  record LocalJob(
+      String name, JobDefinition definition, String fingerprint, int jsonBytes, Path file) {}
+
+  private final JobVariables variables;
+  private final String defaultNamespace;
+  private final @Nullable String requiredNamespace;
+
+  JobDirectory(JobVariables variables, ClientOptions client) {
+    this.variables = variables;
+    this.defaultNamespace = Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
+    this.requiredNamespace = client.findExplicitNamespace();
+  }
+
+  /** Returns the jobs by name. Reports the invalid files, and then throws if there is one. */
+  Map<String, LocalJob> readJobs(Path directory, List<Path> variableFiles) throws IOException {
+    if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
+      throw new CommandException(
+          "%s is not a directory; `tiller job run` takes single files".formatted(directory));
+    }
+    List<Path> files = listJobFiles(directory, variableFiles);
+    if (files.isEmpty()) {
+      throw new CommandException(
+          "%s has no job file (*.yaml, *.yml or *.json); nothing was changed".formatted(directory));
+    }
+    Map<Path, String> problemsByFile = new ConcurrentSkipListMap<>();
+    List<LocalJob> jobs =
+        files.parallelStream().flatMap(file -> readFile(file, problemsByFile).stream()).toList();
+    List<String> problems = new ArrayList<>(problemsByFile.values());
+    Map<String, LocalJob> jobsByName = LinkedHashMap.newLinkedHashMap(jobs.size());
+    List<Supplier<String>> duplicates = new ArrayList<>();
+    for (LocalJob job : jobs) {
+      LocalJob earlier = jobsByName.putIfAbsent(job.name(), job);
+      if (earlier != null) {
+        duplicates.add(() ->
+            "%s: job %s is already defined at %s"
+                .formatted(locateField(job, "name"), job.name(), locateField(earlier, "name")));
+      }
+    }
+    Problems.requireNone(
+        Stream.concat(
+                problems.stream().<Supplier<String>>map(text -> () -> text), duplicates.stream())
+            .toList());
+    return jobsByName;
+  }
+
+  /** Skips hidden files and directories, such as .git, and the files of variables. */
+  private static List<Path> listJobFiles(Path directory, List<Path> variableFiles)
+      throws IOException {
+    Set<Object> excludedKeys = new HashSet<>();
+    for (Path file : variableFiles) {
+      excludedKeys.add(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+    }
+    List<Path> files = new ArrayList<>();
+    Files.walkFileTree(
+        directory,
+        EnumSet.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+            return !path.equals(directory) && isHidden(path)
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+            if (!isHidden(path)
+                && JobFileReader.hasJobFileExtension(path)
+                && !VARIABLE_FILE_NAME.matcher(path.getFileName().toString()).matches()
+                && !excludedKeys.contains(attributes.fileKey())) {
+              files.add(path);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path path, IOException failure)
+              throws IOException {
+            if (failure instanceof FileSystemLoopException) {
+              throw new CommandException(path + " is a link to a directory that contains it");
+            }
+            // The jobs of an unreadable directory must not be pruned.
+            return isHidden(path) ? FileVisitResult.CONTINUE : super.visitFileFailed(path, failure);
+          }
+        });
+    files.sort(null);
+    return files;
+  }
+
+  private static boolean isHidden(Path path) {
+    return String.valueOf(path.getFileName()).startsWith(".");
+  }
+
+  private List<LocalJob> readFile(Path file, Map<Path, String> problemsByFile) {
+    try {
+      return JobFileReader.readJobs(file, variables).stream()
+          .map(entry -> createJob(entry, file))
+          .toList();
+    } catch (JobFileException | CommandException failure) {
+      problemsByFile.put(file, String.valueOf(failure.getMessage()));
+    } catch (IOException failure) {
+      problemsByFile.put(file, Failures.describeFileFailure(failure));
+    }
+    return List.of();
+  }
+
+  private LocalJob createJob(JobFileEntry entry, Path file) {
+    if (requiredNamespace != null && !requiredNamespace.equals(getNamespace(entry))) {
+      throw new CommandException(
+          "%s: job %s has namespace=%s, but --namespace=%s"
+              .formatted(
+                  entry.locateField("namespace"),
+                  entry.name(),
+                  getNamespace(entry),
+                  requiredNamespace));
+    }
+    byte[] json = ApiJson.MAPPER.writeValueAsBytes(entry.definition());
+    return new LocalJob(
+        getName(entry),
+        entry.definition(),
+        Hashing.murmur3_128().hashBytes(json).toString(),
+        json.length,
+        file);
+  }
+
+  /** Returns "FILE:LINE". It reads the file again. */
+  String locateField(LocalJob job, @Nullable String field) {
+    try {
+      return JobFileReader.readJobs(job.file(), variables).stream()
+          .filter(entry -> getName(entry).equals(job.name()))
+          .map(entry -> entry.locateField(field))
+          .findFirst()
+          .orElse(job.file().toString());
+    } catch (IOException | JobFileException _) {
+      return job.file().toString();
+    }
+  }
+
+  private String getName(JobFileEntry entry) {
+    return Namespaces.qualifyName(getNamespace(entry), entry.name());
+  }
+
+  private String getNamespace(JobFileEntry entry) {
+    return Objects.requireNonNullElse(entry.definition().namespace(), defaultNamespace);
+  }
+}

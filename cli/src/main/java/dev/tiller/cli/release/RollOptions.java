@@ -1,0 +1,30 @@
+package dev.tiller.cli.release;
+
+import dev.tiller.server.jobspec.Fields;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that an apply and a revert share. */
+final class RollOptions {
+  @Option(
+      names = "--dry-run",
+      description =
+          "Only show the changes. Exits with 0 if there are none, 5 if there are, and 4 if tasks would not fit.")
+  boolean isDryRun;
+
+  @Option(
+      names = {"-d", "--detach"},
+      description = "Return as soon as the servers have accepted the changes.")
+  boolean detaches;
+
+  @Nullable Integer maxParallelJobs;
+
+  @Option(
+      names = "--max-parallel-jobs",
+      paramLabel = "N",
+      description =
+          "Change at most N jobs at a time. Default: 5%% of the running jobs, growing to 20%%.")
+  void setMaxParallelJobs(int count) {
+    maxParallelJobs = Fields.requireRange("--max-parallel-jobs", count, 1, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,213 @@
+package dev.tiller.core.controller.releases;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseChange;
+import dev.tiller.core.model.ReleaseChange.Status;
+import dev.tiller.core.model.ReleaseOrBuilder;
+import dev.tiller.core.state.JobState;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Advances one apply or revert in bounded steps. Its memory is an index of the change set, which a
+ * new leader builds again.
+ */
+final class ReleaseRun implements ReleaseRoller.Procedure {
+  private static final int SCANNED_CHANGES_PER_STEP = 256;
+  private static final int OBSERVED_JOBS_PER_STEP = 512;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** While it waits for a user or for capacity, which can take days. */
+  private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** {@code isCounted} says whether it counts towards the limit of parallel jobs now. */
+  private record ActiveChange(ReleaseChange change, boolean isCounted) {}
+
+  private final ProposedState proposed;
+  private final ChangeSubmitter submitter;
+  private final Iterator<ReleaseChange> unscannedChanges;
+  private final PendingChanges pending = new PendingChanges();
+  // The one that was observed longest ago is first.
+  private final ArrayDeque<ActiveChange> active = new ArrayDeque<>();
+  private final Multiset<Status> activeStatuses = EnumMultiset.create(Status.class);
+  private int countedJobCount;
+  private int activePruneCount;
+  // The next change was refused, and none has ended since.
+  private boolean awaitsRetry;
+
+  ReleaseRun(ProposedState proposed, ChangeSubmitter submitter, Release release) {
+    this.proposed = proposed;
+    this.submitter = submitter;
+    this.unscannedChanges =
+        proposed
+            .getState()
+            .getReleases()
+            .getChanges(release.getParameters().getChangeSetId())
+            .iterator();
+  }
+
+  @Override
+  public long takeStep(Release release, long maxCost) {
+    if (unscannedChanges.hasNext()) {
+      scanChanges(release);
+      return 0;
+    }
+    var edit = new ReleaseEdit(proposed, release);
+    long costLimit = Work.readCost(proposed) + maxCost;
+    observeJobs(edit, costLimit);
+    boolean mayStartMore = !edit.isHalted() && startChanges(edit, costLimit + maxCost);
+    if (!edit.isHalted()) {
+      edit.setStatus(mayStartMore ? Release.Status.RUNNING : computeStatus(edit.getRelease()));
+    }
+    if (edit.commitEdit() || mayStartMore) {
+      return 0;
+    }
+    long cycleNanos = activeStatuses.contains(Status.ROLLING) ? POLL_NANOS : IDLE_POLL_NANOS;
+    // The timers' own interval limits the rate for a large set.
+    return Math.max(1, cycleNanos / (1 + active.size() / OBSERVED_JOBS_PER_STEP));
+  }
+
+  private void scanChanges(Release release) {
+    for (int count = 0; count < SCANNED_CHANGES_PER_STEP && unscannedChanges.hasNext(); count++) {
+      ReleaseChange change = unscannedChanges.next();
+      proposed.addWork(Work.STEP / 2);
+      if (Releases.isPending(change, release.getNumber())) {
+        pending.addChange(proposed.getState(), change, release.getParameters());
+      } else if (change.getReleaseNumber() == release.getNumber() && isActive(change.getStatus())) {
+        addActive(change, change.getStatus() != Status.AWAITING_PROMOTION);
+      }
+    }
+  }
+
+  private void observeJobs(ReleaseEdit edit, long costLimit) {
+    int count = Math.min(active.size(), OBSERVED_JOBS_PER_STEP);
+    for (int index = 0; index < count && Work.readCost(proposed) < costLimit; index++) {
+      ReleaseChange change = removeActive();
+      if (change.getStatus() == Status.AWAITING_PROMOTION
+          && edit.getRelease().getPromotesCanaries()
+          && !edit.isHalted()
+          && isBelowLimit(edit)) {
+        submitter.promoteJob(edit.getRelease(), change.getJobName());
+      }
+      proposed.addWork(Work.SLOT_CLASSIFICATION);
+      recordProgress(edit, change, evaluateChange(change));
+    }
+  }
+
+  private ChangeProgress evaluateChange(ReleaseChange change) {
+    return ChangeProgress.evaluateChange(change, proposed.getState().findJob(change.getJobName()));
+  }
+
+  private void recordProgress(ReleaseEdit edit, ReleaseChange change, ChangeProgress progress) {
+    ReleaseChange updated =
+        progress.status() == change.getStatus()
+            ? change
+            : edit.setChangeStatus(change, progress.status(), progress.detail());
+    if (isActive(progress.status())) {
+      addActive(updated, progress.mayLackTasks());
+    } else {
+      awaitsRetry = false;
+    }
+  }
+
+  /** Returns true if only the bound of this step has ended it. */
+  private boolean startChanges(ReleaseEdit edit, long costLimit) {
+    while (!pending.isEmpty() && !awaitsRetry && !edit.isHalted()) {
+      if (Work.readCost(proposed) >= costLimit || proposed.isEntryFull()) {
+        return true;
+      }
+      proposed.addWork(Work.STEP);
+      ReleaseChange change = pending.findNext();
+      if (change == null) {
+        continue;
+      }
+      boolean isLimited = isLimited(edit.getRelease(), change);
+      if ((isLimited && !isBelowLimit(edit))
+          || (pending.isNextLatePrune() && active.size() > activePruneCount)) {
+        return false;
+      }
+      startChange(edit, change, isLimited);
+    }
+    return false;
+  }
+
+  /** By default, a change of a job without tasks is not limited: it makes nothing unavailable. */
+  private boolean isLimited(ReleaseOrBuilder release, ReleaseChange change) {
+    JobState job = proposed.getState().findJob(change.getJobName());
+    return release.getParameters().getMaxParallelJobs() > 0
+        || (job != null && job.getSummary().getLiveSlotCount() > 0);
+  }
+
+  private boolean isBelowLimit(ReleaseEdit edit) {
+    return countedJobCount < Releases.getMaxParallelJobs(edit.getRelease());
+  }
+
+  private void startChange(ReleaseEdit edit, ReleaseChange change, boolean isLimited) {
+    CommandResult result = submitter.submitChange(edit, change);
+    if (result.getCode() == CommandResult.Code.CONFLICT && !active.isEmpty()) {
+      // The active changes may hold a quota for their old and their new tasks.
+      awaitsRetry = true;
+      return;
+    }
+    pending.removeNext();
+    edit.countStart();
+    if (!ChangeSubmitter.isSuccess(result)) {
+      edit.setChangeStatus(change, Status.REFUSED, result.getMessage());
+      return;
+    }
+    JobState job = proposed.getState().findVisibleJob(change.getJobName());
+    ReleaseChange started =
+        change.toBuilder()
+            .clearInput()
+            .setStatus(Status.PENDING)
+            .setLimited(isLimited)
+            .setJobVersion(result.getJobVersion())
+            .setRevision(job == null ? 0 : job.getCurrentVersion().getRevision())
+            .build();
+    recordProgress(
+        edit,
+        started,
+        result.getJobVersion() == 0 ? ChangeProgress.SUCCEEDED : evaluateChange(started));
+  }
+
+  private Release.Status computeStatus(ReleaseOrBuilder release) {
+    if (active.isEmpty()) {
+      return Release.Status.SUCCEEDED;
+    } else if (activeStatuses.contains(Status.ROLLING)) {
+      return Release.Status.RUNNING;
+    } else if (activeStatuses.contains(Status.BLOCKED)) {
+      return Release.Status.BLOCKED;
+    }
+    return release.getPromotesCanaries()
+        ? Release.Status.RUNNING
+        : Release.Status.AWAITING_PROMOTION;
+  }
+
+  private void addActive(ReleaseChange change, boolean mayLackTasks) {
+    var added = new ActiveChange(change, change.getLimited() && mayLackTasks);
+    active.add(added);
+    activeStatuses.add(change.getStatus());
+    countedJobCount += added.isCounted() ? 1 : 0;
+    activePruneCount += Releases.isPrune(change) ? 1 : 0;
+  }
+
+  private ReleaseChange removeActive() {
+    ActiveChange removed = active.remove();
+    activeStatuses.remove(removed.change().getStatus());
+    countedJobCount -= removed.isCounted() ? 1 : 0;
+    activePruneCount -= Releases.isPrune(removed.change()) ? 1 : 0;
+    return removed.change();
+  }
+
+  private static boolean isActive(Status status) {
+    return status == Status.ROLLING
+        || status == Status.BLOCKED
+        || status == Status.AWAITING_PROMOTION;
+  }
+}

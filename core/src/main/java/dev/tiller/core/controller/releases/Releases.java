@@ -1,0 +1,124 @@
+package dev.tiller.core.controller.releases;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.core.model.ChangeInput;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseChange;
+import dev.tiller.core.model.ReleaseJob;
+import dev.tiller.core.model.ReleaseOrBuilder;
+import dev.tiller.core.model.ReleaseParameters;
+import dev.tiller.core.model.Resources;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+
+/** Functions on the records of releases. */
+public final class Releases {
+  /** By default, this share of a release's jobs is updated at first. */
+  private static final int INITIAL_PERCENT = 5;
+
+  /** Each successful update raises the default limit by one job, up to this share. */
+  private static final int MAX_PERCENT = 20;
+
+  private Releases() {}
+
+  /** Returns whether the leader may still submit changes of {@code release}. */
+  public static boolean isUnfinished(Release release) {
+    return switch (release.getStatus()) {
+      case RUNNING, BLOCKED, AWAITING_PROMOTION -> true;
+      case SUCCEEDED, HALTED, DELETING, UNRECOGNIZED -> false;
+    };
+  }
+
+  /** Returns how many changes have been submitted and have no outcome yet. */
+  public static int countActiveChanges(ReleaseOrBuilder release) {
+    return release.getStartedCount() - release.getSucceededCount() - release.getFailedCount();
+  }
+
+  /** Returns how many limited changes may be in progress now. */
+  public static int getMaxParallelJobs(ReleaseOrBuilder release) {
+    ReleaseParameters parameters = release.getParameters();
+    if (parameters.getMaxParallelJobs() > 0) {
+      return parameters.getMaxParallelJobs();
+    }
+    // New jobs serve nothing yet, so they do not make an outage of the others any smaller.
+    int runningCount =
+        parameters.getUpdateCount() + parameters.getPruneCount() + parameters.getUnchangedCount();
+    return Math.min(
+        Math.max(1, runningCount * INITIAL_PERCENT / 100) + release.getSucceededUpdateCount(),
+        Math.max(1, runningCount * MAX_PERCENT / 100));
+  }
+
+  /** Returns whether the apply or revert {@code releaseNumber} has yet to submit {@code change}. */
+  public static boolean isPending(ReleaseChange change, long releaseNumber) {
+    return change.getStatus() == ReleaseChange.Status.PENDING
+        || (change.getStatus() == ReleaseChange.Status.REFUSED
+            && change.getReleaseNumber() != releaseNumber);
+  }
+
+  public static boolean isPrune(ReleaseChange change) {
+    return change.getAction() == ReleaseChange.Action.STOP
+        || change.getAction() == ReleaseChange.Action.PURGE;
+  }
+
+  /**
+   * Returns whether the job still has the version that its release submitted, and is rolled out.
+   */
+  public static boolean isAsSubmitted(ClusterState state, ReleaseJob owned) {
+    JobState job = state.findVisibleJob(owned.getJobName());
+    if (job == null) {
+      // The deletion of a finished job must not make the next apply run it again.
+      return owned.getRunsOnce();
+    }
+    Job record = job.record();
+    return record.getRunId() == owned.getRunId()
+        && record.getVersion() == owned.getJobVersion()
+        && record.getQuarantineReason().isEmpty()
+        && (!record.hasRollout() || record.getRollout().getStatus() == Rollout.Status.SUCCEEDED);
+  }
+
+  /** {@code spec} is unpacked, and has the count that the job will have. */
+  public static ChangeInput.Builder createInput(ClusterState state, JobSpec spec) {
+    return ChangeInput.newBuilder()
+        .setSpec(spec.toBuilder().clearRestartId().build().toByteString())
+        .addAllDependsOn(spec.getDependsOnList())
+        .setCpuMillis(countSlots(state, spec) * spec.getTask().getResources().getCpuMillis())
+        .setMemoryMib(countSlots(state, spec) * spec.getTask().getResources().getMemoryMib());
+  }
+
+  public static PutJob createPut(ChangeInput input) {
+    try {
+      return PutJob.newBuilder()
+          .setSpec(JobSpec.parseFrom(input.getSpec()))
+          .setKeepCount(input.getKeepCount())
+          .build();
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException(
+          "the spec of a change, of %d bytes, is undecodable".formatted(input.getSpec().size()),
+          exception);
+    }
+  }
+
+  /** Returns whether {@code input} requests less of a resource than {@code job} does now. */
+  static boolean freesResources(ClusterState state, JobState job, ChangeInput input) {
+    Resources resources = job.getSpec().getTask().getResources();
+    long slotCount = countSlots(state, job.getSpec());
+    return input.getCpuMillis() < slotCount * resources.getCpuMillis()
+        || input.getMemoryMib() < slotCount * resources.getMemoryMib();
+  }
+
+  /** Returns the slots for which a quota charges {@code spec}. */
+  private static long countSlots(ClusterState state, JobSpec spec) {
+    if (JobSpecs.isTemplate(spec)) {
+      return 0;
+    }
+    return spec.getType() == JobType.SYSTEM
+        ? Math.max(1, state.getWorkers().size())
+        : (long) spec.getCount() + spec.getUpdate().getMaxSurge();
+  }
+}

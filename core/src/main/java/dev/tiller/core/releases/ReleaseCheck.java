@@ -1,0 +1,100 @@
+package dev.tiller.core.releases;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
+import dev.tiller.core.controller.releases.Releases;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseChange;
+import dev.tiller.core.model.ReleaseChange.Action;
+import dev.tiller.core.model.ReleaseJob;
+import dev.tiller.core.model.ReleaseParameters;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.releases.ReleaseStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The checks that concern a change set as a whole: quotas, the state budget and dependencies.
+ *
+ * @param changes those that the apply or revert would submit
+ * @param problems if there is one, it must not start
+ */
+public record ReleaseCheck(
+    List<ReleaseChange> changes,
+    ReleaseParameters parameters,
+    List<String> problems,
+    List<String> warnings) {
+
+  /** Takes time in proportion to the changes, and to the jobs of all releases. */
+  public static ReleaseCheck checkChanges(
+      ClusterState state, String releaseName, String setId, boolean isRevert) {
+    ReleaseStore store = state.getReleases();
+    Release release = store.findRelease(releaseName);
+    long number = release == null ? 1 : release.getNumber() + 1;
+    List<ReleaseChange> changes =
+        Streams.stream(store.getChanges(setId))
+            .filter(change -> Releases.isPending(change, number))
+            .toList();
+    ReleaseParameters.Builder parameters =
+        countChanges(store, releaseName, changes).setChangeSetId(setId).setRevert(isRevert);
+    Set<String> namespaces = new TreeSet<>();
+    changes.forEach(change -> namespaces.add(Namespaces.getNamespace(change.getJobName())));
+    store
+        .getJobs(releaseName)
+        .forEach(job -> namespaces.add(Namespaces.getNamespace(job.getJobName())));
+    store
+        .getChanges(release == null ? "" : release.getUndoSetId())
+        .forEach(change -> namespaces.add(Namespaces.getNamespace(change.getJobName())));
+    parameters.addAllNamespaces(namespaces);
+
+    List<String> problems = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    QuotaTotals.sumChanges(state, releaseName, changes)
+        .forEach((namespace, totals) -> {
+          List<String> excesses = totals.listExcesses(/* withPrunes= */ true);
+          problems.addAll(excesses);
+          if (excesses.isEmpty() && !totals.listExcesses(/* withPrunes= */ false).isEmpty()) {
+            parameters.addEarlyPruneNamespaces(namespace);
+            warnings.add(
+                "the quota of namespace=%s has no room for the pruned jobs beside the others, so they stop first"
+                    .formatted(namespace));
+          }
+        });
+    long addedBytes = changes.stream().mapToLong(change -> change.getInput().getAddedBytes()).sum();
+    long budgetBytes = state.getClusterInfo().getStateBudgetBytes();
+    long chargeBytes = StateBudget.getChargeBytes(state);
+    if (budgetBytes != 0 && addedBytes > 0 && chargeBytes + addedBytes > budgetBytes) {
+      problems.add(
+          ("the state budget is too small: these changes need %d bytes, and %d of %d bytes are in"
+                  + " use; purge or scale down jobs, or give every server a larger heap")
+              .formatted(addedBytes, chargeBytes, budgetBytes));
+    }
+    var dependencies = new DependencyGraph(state, changes);
+    problems.addAll(dependencies.listCycles());
+    warnings.addAll(dependencies.listMissingJobs());
+    return new ReleaseCheck(changes, parameters.build(), problems, warnings);
+  }
+
+  private static ReleaseParameters.Builder countChanges(
+      ReleaseStore store, String releaseName, List<ReleaseChange> changes) {
+    Multiset<Action> actions = EnumMultiset.create(Action.class);
+    int omittedCount = Iterables.size(store.getJobs(releaseName));
+    for (ReleaseChange change : changes) {
+      actions.add(change.getAction());
+      ReleaseJob owned = store.jobs().findRecord(change.getJobName());
+      omittedCount -= owned != null && owned.getReleaseName().equals(releaseName) ? 1 : 0;
+    }
+    return ReleaseParameters.newBuilder()
+        .setChangeCount(changes.size())
+        .setCreateCount(actions.count(Action.CREATE))
+        .setUpdateCount(actions.count(Action.UPDATE))
+        .setPruneCount(actions.count(Action.STOP) + actions.count(Action.PURGE))
+        .setUnchangedCount(actions.count(Action.KEEP) + omittedCount);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tiller.server.http.endpoints;
+
+import dev.tiller.client.model.ApplyRequest;
+import dev.tiller.client.model.ReleasePlan;
+import dev.tiller.client.model.ReleaseStart;
+import dev.tiller.client.model.RevertReleaseRequest;
+import dev.tiller.core.controller.releases.ReleaseCommands;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseChange;
+import dev.tiller.core.model.ReleaseCommand;
+import dev.tiller.core.model.ReleaseParameters;
+import dev.tiller.core.releases.CapacityPreview;
+import dev.tiller.core.releases.ReleaseCheck;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.http.messages.ProblemException;
+import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.views.ReleaseViews;
+import dev.tiller.server.jobspec.Fields;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Checks an apply or a revert as a whole, and then plans or starts it. */
+final class ReleaseStarts {
+  private static final int HALT_ITEM_NUMBER = 1;
+
+  /** {@code generation} is the release's in the checked state. */
+  private record CheckedStart(ReleaseCheck check, long generation) {}
+
+  private ReleaseStarts() {}
+
+  static CompletableFuture<ReleasePlan> planApply(Exchange exchange) {
+    ApplyRequest request = exchange.parseBody(ApplyRequest.class);
+    return exchange.scanState(
+        state -> renderPlan(exchange, state, checkUpload(exchange, state, request)));
+  }
+
+  static CompletableFuture<ReleasePlan> planRevert(Exchange exchange) {
+    return exchange.scanState(
+        state -> renderPlan(exchange, state, checkRevert(exchange, state).check()));
+  }
+
+  static CompletableFuture<ReleaseStart> applyRelease(Exchange exchange) {
+    ApplyRequest request = exchange.parseBody(ApplyRequest.class);
+    int maxParallelJobs = parseMaxParallelJobs(request.maxParallelJobs());
+    long generation = Fields.requirePresent("expected_generation", request.expectedGeneration());
+    return startRelease(
+        exchange,
+        exchange.prepareWrite(state -> {
+          ReleaseCheck check = checkUpload(exchange, state, request);
+          return new CheckedStart(check, generation);
+        }),
+        maxParallelJobs);
+  }
+
+  static CompletableFuture<ReleaseStart> revertRelease(Exchange exchange) {
+    int maxParallelJobs =
+        parseMaxParallelJobs(exchange.parseBody(RevertReleaseRequest.class).maxParallelJobs());
+    // The halt is always submitted, so that a repeat of this request cannot halt its own revert.
+    CompletableFuture<CheckedStart> checked =
+        exchange
+            .readState(state -> requireNoRunningRevert(exchange, state))
+            .thenCompose(
+                _ -> exchange.submitItem(ReleaseEndpoints.createHalt(exchange), HALT_ITEM_NUMBER))
+            .thenCompose(_ -> exchange.prepareWrite(state -> checkRevert(exchange, state)));
+    return startRelease(exchange, checked, maxParallelJobs);
+  }
+
+  private static Release requireNoRunningRevert(Exchange exchange, ClusterState state) {
+    Release release = ReleaseEndpoints.requireRelease(exchange, state);
+    if (release.getParameters().getRevert() && release.getStatus() == Release.Status.RUNNING) {
+      throw new ProblemException(
+          409, "release=%s is being reverted already".formatted(release.getName()));
+    }
+    return release;
+  }
+
+  private static CompletableFuture<ReleaseStart> startRelease(
+      Exchange exchange, CompletableFuture<CheckedStart> checked, int maxParallelJobs) {
+    // An earlier attempt of this request may be what fails the check.
+    return checked
+        .thenApply(ReleaseStarts::requireNoProblem)
+        .thenCompose(start -> submitStart(exchange, start, maxParallelJobs))
+        .exceptionallyCompose(failure ->
+            exchange
+                .recoverEarlierResult(0, failure)
+                .thenApply(ProblemException::requireSuccess)
+                .thenApply(result -> renderStart(result, List.of())));
+  }
+
+  private static CheckedStart requireNoProblem(CheckedStart start) {
+    if (!start.check().problems().isEmpty()) {
+      throw new ProblemException(409, String.join("; ", start.check().problems()));
+    }
+    return start;
+  }
+
+  private static CompletableFuture<ReleaseStart> submitStart(
+      Exchange exchange, CheckedStart start, int maxParallelJobs) {
+    ReleaseParameters parameters = start.check().parameters();
+    Command.Builder command =
+        ReleaseEndpoints.createCommand(
+            exchange,
+            parameters.getRevert() ? "revert_release" : "apply_release",
+            ReleaseCommand.newBuilder()
+                .setStart(
+                    ReleaseCommand.Start.newBuilder()
+                        .setExpectedGeneration(start.generation())
+                        .setParameters(
+                            parameters.toBuilder().setMaxParallelJobs(maxParallelJobs))));
+    command
+        .getAuditBuilder()
+        .setDetail(
+            "create=%d update=%d prune=%d"
+                .formatted(
+                    parameters.getCreateCount(),
+                    parameters.getUpdateCount(),
+                    parameters.getPruneCount()));
+    return exchange
+        .submitCommand(command)
+        .thenApply(result -> renderStart(result, start.check().warnings()));
+  }
+
+  private static ReleaseStart renderStart(CommandResult result, List<String> warnings) {
+    return new ReleaseStart(
+        result.getJobVersion(), Results.renderAcknowledgement(result).outcome(), warnings);
+  }
+
+  private static ReleaseCheck checkUpload(
+      Exchange exchange, ClusterState state, ApplyRequest request) {
+    String name = ReleaseEndpoints.getReleaseName(exchange);
+    String setId = ReleaseUploads.computeSetId(exchange, request.uploadId());
+    CommandResult conflict =
+        ReleaseCommands.findUploadConflict(
+            state.getReleases(),
+            setId,
+            Fields.requirePresent("change_count", request.changeCount()));
+    if (conflict != null) {
+      throw new ProblemException(409, conflict.getMessage());
+    }
+    return requireAccess(exchange, ReleaseCheck.checkChanges(state, name, setId, false));
+  }
+
+  private static CheckedStart checkRevert(Exchange exchange, ClusterState state) {
+    Release release = ReleaseEndpoints.requireRelease(exchange, state);
+    ReleaseCheck check =
+        ReleaseCheck.checkChanges(state, release.getName(), release.getUndoSetId(), true);
+    return new CheckedStart(requireAccess(exchange, check), release.getGeneration());
+  }
+
+  /** The problems and the plan name jobs and quotas of each namespace. */
+  private static ReleaseCheck requireAccess(Exchange exchange, ReleaseCheck check) {
+    check.parameters().getNamespacesList().forEach(exchange.getScope()::checkNamespace);
+    return check;
+  }
+
+  private static ReleasePlan renderPlan(Exchange exchange, ClusterState state, ReleaseCheck check) {
+    Map<String, String> blockedReasons =
+        CapacityPreview.findBlockedJobs(
+            state, check, exchange.readWallMillis(), exchange::checkRequestIsOpen);
+    return new ReleasePlan(
+        ReleaseViews.renderCounts(check.parameters()),
+        check.problems(),
+        check.warnings(),
+        check.changes().stream()
+            .filter(change -> change.getAction() != ReleaseChange.Action.KEEP)
+            .sorted(Comparator.comparing(ReleaseChange::getJobName))
+            .map(change ->
+                ReleaseViews.renderPlannedChange(
+                    change, blockedReasons.getOrDefault(change.getJobName(), "")))
+            .toList());
+  }
+
+  /** Returns 0 for the default. */
+  private static int parseMaxParallelJobs(@Nullable Integer value) {
+    return value == null
+        ? 0
+        : Fields.requireRange("max_parallel_jobs", value, 1, Integer.MAX_VALUE);
+  }
+}
