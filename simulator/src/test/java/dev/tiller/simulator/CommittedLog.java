@@ -1,5 +1,8 @@
 package dev.tiller.simulator;
 
+import dev.tiller.server.log.driver.CommittedEntry;
+import dev.tiller.core.state.scrub.ApplyComparison;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
 import dev.tiller.core.model.Entry;
@@ -141,7 +144,24 @@ final class CommittedLog {
     digestsBySequence.put(state.getSequence(), state.getDigest());
   }
 
+  /** Checks that parallel and serial apply agree on the decodable ones of {@code committed}. */
+  static void compareAppliers(ClusterState base, List<CommittedEntry> committed) {
+    List<Entry> entries = new ArrayList<>();
+    for (CommittedEntry entry : committed) {
+      try {
+        entries.add(Entry.parseFrom(entry.bytes()));
+      } catch (InvalidProtocolBufferException _) {
+        // It reaches no applier.
+      }
+    }
+    String difference = ApplyComparison.findDifference(base, entries);
+    if (difference != null) {
+      throw new Violation("P4: parallel apply differs from serial apply: %s", difference);
+    }
+  }
+
   private void applyRecord(long index, byte[] bytes) {
+    compareAppliers(state, List.of(new CommittedEntry(index, bytes)));
     ClusterState before = state;
     EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, bytes);
     state = outcome.state();

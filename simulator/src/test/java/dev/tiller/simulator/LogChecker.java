@@ -53,6 +53,10 @@ final class LogChecker {
   }
 
   /** Until this is called, any rejection, repair or reload is a violation. */
+  boolean isDamageExpected() {
+    return damageInjected;
+  }
+
   void expectDamage() {
     damageInjected = true;
   }

@@ -2,6 +2,8 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.server.log.driver.CommittedEntry;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
@@ -171,7 +173,20 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   }
 
   @Override
-  public void onCommitted(long index, byte[] entry) {
+  public void onCommitted(List<CommittedEntry> entries) {
+    entries.forEach(entry -> recordDelivery(entry.index(), entry.bytes()));
+    List<CommittedEntry> passed = entries.subList(skipsNextEntry ? 1 : 0, entries.size());
+    skipsNextEntry = false;
+    // The committed log compares single entries on an undamaged state.
+    if (passed.size() > 1 || cluster.logChecker.isDamageExpected()) {
+      CommittedLog.compareAppliers(node.getAppliedState(), passed);
+    }
+    if (!passed.isEmpty()) {
+      node.onCommitted(passed);
+    }
+  }
+
+  private void recordDelivery(long index, byte[] entry) {
     if (!server.hasLostHistory) {
       cluster.committedLog.recordCommit(server, deliveredIndex, index, entry);
     }
@@ -181,11 +196,6 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     }
     process.getThread(LogThread.APPLY).countStep();
     process.getThread(LogThread.APPLY).chargeWork(cluster.costs.entryNanos());
-    if (skipsNextEntry) {
-      skipsNextEntry = false;
-    } else {
-      node.onCommitted(index, entry);
-    }
   }
 
   @Override

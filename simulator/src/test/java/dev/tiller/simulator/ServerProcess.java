@@ -226,6 +226,12 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     return cluster.options.minFetchLagEntryCount();
   }
 
+  /** Simulated entries are small, so half of the servers apply in partitions whatever the size. */
+  @Override
+  public int getMinParallelWriteCount() {
+    return server.id % 2 == 0 ? 0 : Integer.MAX_VALUE;
+  }
+
   @Override
   public int getMaxLeaseMillis() {
     return cluster.maxLeaseMillis;

@@ -1,5 +1,6 @@
 package dev.tiller.bench.server;
 
+import dev.tiller.server.log.driver.CommittedEntry;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -234,19 +235,19 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public void onCommitted(long index, byte[] entry) {
+    public void onCommitted(List<CommittedEntry> entries) {
       if (applyLimiter != null) {
-        unpacedEntryCount.incrementAndGet();
+        unpacedEntryCount.addAndGet(entries.size());
       }
-      windowEntryCount++;
+      windowEntryCount += entries.size();
       long elapsedNanos = System.nanoTime() - windowStartNanos;
       if (elapsedNanos >= RATE_WINDOW_NANOS) {
         entriesPerSecond = Math.max(1, windowEntryCount * 1e9 / elapsedNanos);
         windowStartNanos += elapsedNanos;
         windowEntryCount = 0;
       }
-      lastEntry = entry;
-      delegate.onCommitted(index, entry);
+      lastEntry = entries.getLast().bytes();
+      delegate.onCommitted(entries);
     }
 
     @Override

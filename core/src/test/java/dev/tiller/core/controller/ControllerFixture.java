@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.decision.ControllerCounters;
@@ -268,6 +269,8 @@ public final class ControllerFixture {
     assertThat(entry.length).as("the size of an entry").isLessThanOrEqualTo(4 << 20);
     EntryApplier.Outcome outcome = EntryApplier.applyEntry(applied, entry);
     assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);
+    var parsedEntries = List.of(((EntryApplier.Applied) outcome).entry());
+    assertThat(ApplyComparison.findDifference(applied, parsedEntries)).isNull();
     applied = outcome.state();
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.server.context;
 
+import dev.tiller.core.state.apply.ParallelApplier;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.protocol.transport.LinkStatistics;
@@ -149,6 +150,11 @@ public interface ServerEnvironment {
   /** Returns the threads that help the replica's with the job partitions. They do nothing else. */
   default ListMapper getPartitionMapper() {
     return ListMapper.SEQUENTIAL;
+  }
+
+  /** Returns the number of job writes from which this server applies in partitions. */
+  default int getMinParallelWriteCount() {
+    return ParallelApplier.MIN_WRITE_COUNT;
   }
 
   /** Ends the server, which cannot continue. */

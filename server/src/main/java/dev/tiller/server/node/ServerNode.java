@@ -2,6 +2,7 @@ package dev.tiller.server.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tiller.server.log.driver.CommittedEntry;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.commands.FeatureGate;
@@ -314,6 +315,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return null;
   }
 
+  /** Returns the state that the next entry is applied to. Only on the replica's executor. */
+  public ClusterState getAppliedState() {
+    return replica.getApplied().state();
+  }
+
   /** Returns this server's latest state, which may be stale. */
   public ClusterState getLocalState() {
     return publisher.getState();
@@ -444,8 +450,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
   }
 
   @Override
-  public void onCommitted(long index, byte[] entry) {
-    replica.applyEntry(index, entry);
+  public void onCommitted(List<CommittedEntry> entries) {
+    replica.applyEntries(entries);
   }
 
   @Override

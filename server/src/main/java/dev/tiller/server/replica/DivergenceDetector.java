@@ -29,15 +29,22 @@ public final class DivergenceDetector {
   private final Map<Integer, Long> confirmedIndexesByPeer = new HashMap<>();
 
   public static long computeFingerprint(ClusterState state) {
-    ChainHead head = state.getHead();
-    long hash = state.getDigest() * MULTIPLIER + head.getTerm();
+    return computeFingerprint(state.getHead(), state.getDigest());
+  }
+
+  private static long computeFingerprint(ChainHead head, long digest) {
+    long hash = digest * MULTIPLIER + head.getTerm();
     return hash * MULTIPLIER + head.getSequence();
   }
 
   void recordState(long index, ClusterState state) {
+    recordState(index, state.getHead(), state.getDigest());
+  }
+
+  void recordState(long index, ChainHead head, long digest) {
     int position = (int) (index % HISTORY_LENGTH);
     indexes[position] = index;
-    fingerprints[position] = computeFingerprint(state);
+    fingerprints[position] = computeFingerprint(head, digest);
   }
 
   public void comparePeer(int peerId, PeerStatus status, long appliedIndex) {

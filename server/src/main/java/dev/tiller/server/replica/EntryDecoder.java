@@ -1,5 +1,12 @@
 package dev.tiller.server.replica;
 
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.core.state.apply.PartitionedEntry;
+import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.server.log.driver.CommittedEntry;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.core.model.Entry;
@@ -14,7 +21,14 @@ import org.jspecify.annotations.Nullable;
  * a result: it decodes any entry that is not ready itself. See journal/restart-phases.md.
  */
 final class EntryDecoder {
-  record DecodedEntry(long index, Entry entry, EntrySummary summary) {}
+  record DecodedEntry(long index, PartitionedEntry partitioned, EntrySummary summary) {
+    Entry entry() {
+      return partitioned.getEntry();
+    }
+  }
+
+  /** Fewer bytes are decoded before another thread wakes. */
+  private static final int MIN_PARALLEL_BYTES = 32 << 10;
 
   private final Executor executor;
   private final Queue<DecodedEntry> decodedEntries = new ConcurrentLinkedQueue<>();
@@ -27,7 +41,12 @@ final class EntryDecoder {
 
   /** Call it from one thread, with increasing values of {@code index}. */
   void submitEntry(long index, ByteString bytes) {
-    executor.execute(() -> decodeEntry(index, bytes));
+    executor.execute(() -> {
+      DecodedEntry decoded = index <= takenIndex ? null : decodeEntry(index, bytes);
+      if (decoded != null) {
+        decodedEntries.add(decoded);
+      }
+    });
   }
 
   /** Returns null unless the entry at {@code index} is ready. Discards all earlier entries. */
@@ -42,19 +61,37 @@ final class EntryDecoder {
     return null;
   }
 
-  private void decodeEntry(long index, ByteString bytes) {
-    if (index <= takenIndex) {
-      return;
+  /** Decodes the entries that are not ready with {@code mapper}. An undecodable one is null. */
+  List<@Nullable DecodedEntry> takeEntries(List<CommittedEntry> entries, ListMapper mapper) {
+    List<@Nullable DecodedEntry> decoded = new ArrayList<>(entries.size());
+    List<Integer> missingPositions = new ArrayList<>();
+    for (CommittedEntry entry : entries) {
+      decoded.add(takeEntry(entry.index()));
+      if (decoded.getLast() == null) {
+        missingPositions.add(decoded.size() - 1);
+      }
     }
-    Entry entry;
+    int missingBytes =
+        missingPositions.stream().mapToInt(position -> entries.get(position).bytes().length).sum();
+    (missingBytes >= MIN_PARALLEL_BYTES ? mapper : ListMapper.SEQUENTIAL)
+        .forEach(
+            missingPositions,
+            position -> {
+              CommittedEntry entry = entries.get(position);
+              ByteString bytes = UnsafeByteOperations.unsafeWrap(entry.bytes());
+              decoded.set(position, decodeEntry(entry.index(), bytes));
+            });
+    return decoded;
+  }
+
+  private static @Nullable DecodedEntry decodeEntry(long index, ByteString bytes) {
     try {
-      entry = Entry.parseFrom(bytes);
+      Entry entry = Entry.parseFrom(bytes);
+      return new DecodedEntry(
+          index, new PartitionedEntry(entry), EntrySummary.summarizeEntry(entry));
     } catch (InvalidProtocolBufferException _) {
       // The replica decodes the entry again, and rejects it.
-      return;
+      return null;
     }
-    // Each record memoizes its size, which the digest needs.
-    var _ = entry.getSerializedSize();
-    decodedEntries.add(new DecodedEntry(index, entry, EntrySummary.summarizeEntry(entry)));
   }
 }

@@ -1,5 +1,13 @@
 package dev.tiller.server.replica;
 
+import dev.tiller.core.state.apply.PartitionedEntry;
+import java.util.Objects;
+import dev.tiller.server.log.driver.CommittedEntry;
+import dev.tiller.core.state.apply.ParallelApplier;
+import dev.tiller.core.model.Entry;
+import java.util.ArrayList;
+import dev.tiller.server.replica.EntryDecoder.DecodedEntry;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.TokenBucket;
 import dev.tiller.core.model.Attestation;
@@ -53,6 +61,7 @@ public final class Replica {
   private final DivergenceDetector divergence = new DivergenceDetector();
   private final RecentJobs recentJobs = new RecentJobs();
   private final EntryDecoder decoder;
+  private final ParallelApplier applier;
   private final StoredTimeline timeline;
   private final ScrubSchedule scrubSchedule;
   private final SnapshotGate snapshotGate;
@@ -76,6 +85,7 @@ public final class Replica {
     this.forwarder = forwarder;
     this.publisher = publisher;
     this.decoder = new EntryDecoder(context.environment().getExecutor(Component.ENCODER));
+    this.applier = new ParallelApplier(context.environment().getPartitionMapper(), context.environment().getMinParallelWriteCount());
     this.timeline = new StoredTimeline(context);
     this.snapshotGate = new SnapshotGate(context, peers, divergence);
     this.fetcher = new StateFetcher(context, peers);
@@ -166,50 +176,97 @@ public final class Replica {
     }
   }
 
-  /** Starts to decode an entry that {@link #applyEntry} gets later. On the consensus thread. */
+  /** Starts to decode an entry that {@link #applyEntries} gets later. On the consensus thread. */
   public void decodeEntryAhead(long index, ByteString bytes) {
     decoder.submitEntry(index, bytes);
   }
 
-  public void applyEntry(long index, byte[] bytes) {
-    EntryDecoder.DecodedEntry decoded = decoder.takeEntry(index);
+  public void applyEntries(List<CommittedEntry> entries) {
     if (isReloading()) {
-      // The snapshot that ends the reload covers this entry.
-      return;
+      // The snapshot that ends the reload covers these entries.
+      var _ = decoder.takeEntry(entries.getLast().index());
+    } else if (leadership == null) {
+      computeOutcomes(entries);
+    } else {
+      entries.forEach(this::applyOnLeader);
     }
+  }
+
+  private void applyOnLeader(CommittedEntry entry) {
     long startNanos = context.readNanos();
     PredictedEntry predicted =
-        leadership == null ? null : leadership.takePredictedOutcome(bytes, applied);
-    EntryApplier.Outcome outcome;
-    EntrySummary summary = null;
-    if (predicted != null) {
-      verifyInputsIfAlone(predicted.outcome());
-      outcome = predicted.outcome();
-      summary = predicted.summary();
-    } else if (decoded != null) {
-      outcome = EntryApplier.applyEntry(applied, decoded.entry());
-      summary = decoded.summary();
+        leadership == null ? null : leadership.takePredictedOutcome(entry.bytes(), applied);
+    if (predicted == null) {
+      computeOutcomes(List.of(entry));
     } else {
-      outcome = EntryApplier.applyEntry(applied, bytes);
+      var _ = decoder.takeEntry(entry.index());
+      verifyInputsIfAlone(predicted.outcome());
+      setApplied(entry.index(), predicted.outcome().state());
+      context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
+      publishEntry(predicted.outcome(), predicted.summary(), entry.bytes());
     }
-    applied = outcome.state();
-    appliedIndex = index;
-    divergence.recordState(index, applied);
-    if (predicted == null && leadership != null) {
+  }
+
+  private void computeOutcomes(List<CommittedEntry> entries) {
+    long startNanos = context.readNanos();
+    List<@Nullable DecodedEntry> decoded =
+        decoder.takeEntries(entries, context.environment().getPartitionMapper());
+    List<ParallelApplier.Batch> batches = new ArrayList<>();
+    for (int start = 0; start < entries.size(); ) {
+      ClusterState state = batches.isEmpty() ? applied : batches.getLast().outcome().state();
+      List<PartitionedEntry> decodable =
+          decoded.stream().skip(start).takeWhile(Objects::nonNull).map(DecodedEntry::partitioned).toList();
+      if (decodable.isEmpty()) {
+        byte[] bytes = entries.get(start++).bytes();
+        batches.add(new ParallelApplier.Batch(1, EntryApplier.applyEntry(state, bytes)));
+      } else {
+        batches.addAll(applier.applyEntries(state, decodable));
+        start += decodable.size();
+      }
+    }
+    long nanosPerEntry = (context.readNanos() - startNanos) / entries.size();
+    int position = 0;
+    for (ParallelApplier.Batch batch : batches) {
+      for (int count = 1; count <= batch.entryCount(); count++, position++) {
+        context.environment().recordLatency(Stage.APPLY, nanosPerEntry);
+        if (count < batch.entryCount()) {
+          recordInnerEntry(entries.get(position), Objects.requireNonNull(decoded.get(position)), batch.outcome().state());
+        } else {
+          adoptOutcome(entries.get(position), decoded.get(position), batch.outcome());
+        }
+      }
+    }
+  }
+
+  /** An entry before the last of its batch has no state, and is published with the batch's. */
+  private void recordInnerEntry(CommittedEntry committed, DecodedEntry decoded, ClusterState stateAfterBatch) {
+    Entry entry = decoded.entry();
+    divergence.recordState(committed.index(), EntryApplier.getHeadAfter(entry), entry.getDigest());
+    Hop.APPLIED.recordNumbers(entry.getSequence(), committed.index());
+    context.counters().appliedEntries.increment();
+    queueEntry(stateAfterBatch, entry, decoded.summary(), committed.bytes());
+  }
+
+  private void adoptOutcome(
+      CommittedEntry entry, @Nullable DecodedEntry decoded, EntryApplier.Outcome outcome) {
+    setApplied(entry.index(), outcome.state());
+    if (leadership != null) {
       recordHashes = null;
       leadership.handleUnpredictedOutcome(outcome);
     }
-    Hop.APPLIED.recordNumbers(applied.getSequence(), index);
-    context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
     switch (outcome) {
       case EntryApplier.Applied success ->
-          publishEntry(
-              success,
-              summary == null ? EntrySummary.summarizeEntry(success.entry()) : summary,
-              bytes);
+          publishEntry(success, Objects.requireNonNull(decoded).summary(), entry.bytes());
       case EntryApplier.Skipped _ -> context.counters().skippedEntries.increment();
-      case EntryApplier.Rejected rejected -> reportRejection(index, rejected.reason());
+      case EntryApplier.Rejected rejected -> reportRejection(entry.index(), rejected.reason());
     }
+  }
+
+  private void setApplied(long index, ClusterState state) {
+    applied = state;
+    appliedIndex = index;
+    divergence.recordState(index, state);
+    Hop.APPLIED.recordNumbers(state.getSequence(), index);
   }
 
   /**
@@ -241,9 +298,7 @@ public final class Replica {
     if (!checkFeatureLevel()) {
       return;
     }
-    peers.recordLoggedWallMillis(success.entry().getProposedAtMs());
-    recentJobs.recordEntry(summary);
-    publisher.addEntry(success.state(), summary, bytes);
+    queueEntry(success.state(), success.entry(), summary, bytes);
     if (success.entry().getProposerId() != context.serverId()
         || success.entry().getTerm() < firstLedTerm
         || peers.isVoterMajority(id -> id == context.serverId())) {
@@ -255,6 +310,12 @@ public final class Replica {
     } else {
       peers.getPeers().forEach(peer -> publisher.confirmHead(peer.head));
     }
+  }
+
+  private void queueEntry(ClusterState state, Entry entry, EntrySummary summary, byte[] bytes) {
+    peers.recordLoggedWallMillis(entry.getProposedAtMs());
+    recentJobs.recordEntry(summary);
+    publisher.addEntry(state, summary, bytes);
   }
 
   private boolean checkFeatureLevel() {

@@ -1,5 +1,6 @@
 package dev.tiller.core.state.apply;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Entry;
@@ -41,24 +42,9 @@ public final class EntryApplier {
   }
 
   public static Outcome applyEntry(ClusterState state, Entry entry) {
-    int featureLevel = FeatureLevels.getLevel(state);
-    if (entry.getFeatureLevel() < 1 || entry.getFeatureLevel() > featureLevel) {
-      return new Rejected(
-          state,
-          "featureLevel=%d is not within 1 to %d".formatted(entry.getFeatureLevel(), featureLevel));
-    }
-    if (!entry.getPredecessor().equals(state.head)) {
-      return new Skipped(state, entry.getTerm(), entry.getSequence());
-    }
-    if (entry.getSequence() <= state.getSequence()) {
-      return new Rejected(
-          state, "sequence=%d is not above %d".formatted(entry.getSequence(), state.getSequence()));
-    }
-    if (entry.hasBaseDigest() && entry.getBaseDigest() != state.digest) {
-      return new Rejected(
-          state,
-          "digest=%x differs from the proposer's baseDigest=%x"
-              .formatted(state.digest, entry.getBaseDigest()));
+    Outcome refusal = checkPreconditions(state, entry);
+    if (refusal != null) {
+      return refusal;
     }
     ClusterState next = state;
     var hashes = new PendingHashes();
@@ -78,6 +64,30 @@ public final class EntryApplier {
           state, "digest=%x differs from predicted=%x".formatted(next.digest, entry.getDigest()));
     }
     return new Applied(next.withHead(getHeadAfter(entry)), entry);
+  }
+
+  /** Returns the outcome of an entry that must not be applied to {@code state}, or null. */
+  static @Nullable Outcome checkPreconditions(ClusterState state, Entry entry) {
+    int featureLevel = FeatureLevels.getLevel(state);
+    if (entry.getFeatureLevel() < 1 || entry.getFeatureLevel() > featureLevel) {
+      return new Rejected(
+          state,
+          "featureLevel=%d is not within 1 to %d".formatted(entry.getFeatureLevel(), featureLevel));
+    }
+    if (!entry.getPredecessor().equals(state.head)) {
+      return new Skipped(state, entry.getTerm(), entry.getSequence());
+    }
+    if (entry.getSequence() <= state.getSequence()) {
+      return new Rejected(
+          state, "sequence=%d is not above %d".formatted(entry.getSequence(), state.getSequence()));
+    }
+    if (entry.hasBaseDigest() && entry.getBaseDigest() != state.digest) {
+      return new Rejected(
+          state,
+          "digest=%x differs from the proposer's baseDigest=%x"
+              .formatted(state.digest, entry.getBaseDigest()));
+    }
+    return null;
   }
 
   public static ChainHead getHeadAfter(Entry entry) {

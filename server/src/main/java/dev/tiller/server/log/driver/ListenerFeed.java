@@ -1,5 +1,6 @@
 package dev.tiller.server.log.driver;
 
+import java.util.ArrayList;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Membership;
@@ -22,15 +23,27 @@ final class ListenerFeed {
   private static final long MAX_QUEUED_BYTES = 256 << 10;
 
   /** Behind fewer bytes, the apply thread would reach an entry before another thread wakes. */
-  private static final long MIN_BACKLOG_BYTES = 64 << 10;
+  private static final long MIN_BACKLOG_BYTES = 16 << 10;
 
-  /** Behind a backlog, the apply thread's other tasks run after this many calls. */
-  private static final int CALLS_PER_TASK = 16;
+  /**
+   * The listener gets consecutive entries in one call, up to this count or {@link #MAX_CALL_BYTES}.
+   * Behind a backlog, the apply thread's other tasks run after each such call.
+   */
+  private static final int MAX_CALL_ENTRY_COUNT = 64;
+
+  /** The consensus thread refills the other half of the queue meanwhile. */
+  private static final long MAX_CALL_BYTES = MAX_QUEUED_BYTES / 2;
+
+  private sealed interface Call {}
+
+  private record EntryCall(Entry entry, int byteCount) implements Call {}
+
+  private record OtherCall(Runnable action) implements Call {}
 
   private final Listener listener;
   private final PeerDirectory directory;
   private final Runnable onCapacity;
-  private final Queue<Runnable> calls = new ConcurrentLinkedQueue<>();
+  private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final CoalescedTask drainTask;
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile long appliedIndex;
@@ -109,17 +122,8 @@ final class ListenerFeed {
     if (entry.hasData() && leaderTerm == 0 && backlogBytes >= MIN_BACKLOG_BYTES) {
       listener.onBacklogged(deliveredIndex, entry.getData());
     }
-    queueCall(() -> {
-      if (entry.hasData()) {
-        listener.onCommitted(entry.getIndex(), entry.getData().toByteArray());
-      }
-      appliedIndex = entry.getIndex();
-      long remainingBytes = queuedBytes.addAndGet(-byteCount);
-      if (remainingBytes < MAX_QUEUED_BYTES / 2
-          && remainingBytes + byteCount >= MAX_QUEUED_BYTES / 2) {
-        onCapacity.run();
-      }
-    });
+    calls.add(new EntryCall(entry, byteCount));
+    drainTask.scheduleRun();
   }
 
   /** {@code installation} is the result of {@link ReplicatedLog.SnapshotParser#finishSnapshot}. */
@@ -171,18 +175,43 @@ final class ListenerFeed {
 
   /** Runs {@code call} on the apply thread, after everything that was delivered before. */
   void queueCall(Runnable call) {
-    calls.add(call);
+    calls.add(new OtherCall(call));
     drainTask.scheduleRun();
   }
 
   private void drainCalls() {
-    for (int count = 0; count < CALLS_PER_TASK; count++) {
-      Runnable call = calls.poll();
-      if (call == null) {
-        return;
-      }
-      call.run();
+    while (calls.peek() instanceof OtherCall(Runnable action)) {
+      calls.remove();
+      action.run();
     }
-    drainTask.scheduleRun();
+    passEntries();
+    if (!calls.isEmpty()) {
+      drainTask.scheduleRun();
+    }
+  }
+
+  private void passEntries() {
+    List<CommittedEntry> entries = new ArrayList<>();
+    long lastIndex = appliedIndex;
+    long byteCount = 0;
+    while (entries.size() < MAX_CALL_ENTRY_COUNT
+        && byteCount < MAX_CALL_BYTES
+        && calls.peek() instanceof EntryCall call) {
+      calls.remove();
+      lastIndex = call.entry().getIndex();
+      byteCount += call.byteCount();
+      if (call.entry().hasData()) {
+        entries.add(new CommittedEntry(lastIndex, call.entry().getData().toByteArray()));
+      }
+    }
+    if (!entries.isEmpty()) {
+      listener.onCommitted(entries);
+    }
+    appliedIndex = lastIndex;
+    long remainingBytes = queuedBytes.addAndGet(-byteCount);
+    if (remainingBytes < MAX_QUEUED_BYTES / 2
+        && remainingBytes + byteCount >= MAX_QUEUED_BYTES / 2) {
+      onCapacity.run();
+    }
   }
 }

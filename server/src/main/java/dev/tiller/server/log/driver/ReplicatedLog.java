@@ -112,11 +112,11 @@ public interface ReplicatedLog {
 
   /** Receives the log, in order, on {@link LogEnvironment.LogThread#APPLY}. */
   interface Listener {
-    /** Indexes increase, with gaps for the log's internal entries. */
-    void onCommitted(long index, byte[] entry);
+    /** Passes one or more entries. Indexes increase, with gaps for the log's internal entries. */
+    void onCommitted(List<CommittedEntry> entries);
 
     /**
-     * Announces a later call of {@link #onCommitted} that waits behind many others. Called on the
+     * Announces a later call of {@link #onCommitted} that waits behind others. Called on the
      * consensus thread, so it must not block.
      */
     default void onBacklogged(long index, ByteString entry) {}

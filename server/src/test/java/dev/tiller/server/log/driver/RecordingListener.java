@@ -54,7 +54,11 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public void onCommitted(long index, byte[] entry) {
+  public void onCommitted(List<CommittedEntry> entries) {
+    entries.forEach(entry -> recordEntry(entry.index(), entry.bytes()));
+  }
+
+  private void recordEntry(long index, byte[] entry) {
     beforeApply.run();
     synchronized (this) {
       if (index <= lastIndex) {

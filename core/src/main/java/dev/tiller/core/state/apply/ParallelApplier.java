@@ -1,0 +1,124 @@
+package dev.tiller.core.state.apply;
+
+import dev.tiller.core.model.Entry;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.apply.PartitionedEntry.Step;
+import dev.tiller.core.state.collections.ListMapper;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies consecutive entries with the results of {@link EntryApplier}, and the job partitions
+ * concurrently. It only ever accepts entries: after any failure, the serial applier decides. See
+ * journal/parallel-apply.md.
+ */
+public final class ParallelApplier {
+  /** Fewer job writes take less time than waking other threads for two phases. */
+  public static final int MIN_WRITE_COUNT = 48;
+
+  /**
+   * Entries that have no state between them.
+   *
+   * @param outcome of the last entry. If there are several, all have applied, and each has only
+   *     {@link PartitionRules partitionable} transactions
+   */
+  public record Batch(int entryCount, EntryApplier.Outcome outcome) {}
+
+  private final ListMapper mapper;
+  private final int minWriteCount;
+
+  /** Fewer than {@code minWriteCount} consecutive job writes are applied serially. */
+  public ParallelApplier(ListMapper mapper, int minWriteCount) {
+    this.mapper = mapper;
+    this.minWriteCount = minWriteCount;
+  }
+
+  /** Returns batches that cover {@code entries}, in order. */
+  public List<Batch> applyEntries(ClusterState base, List<PartitionedEntry> entries) {
+    List<Batch> batches = new ArrayList<>();
+    ClusterState state = base;
+    for (int start = 0, end; start < entries.size(); start = end) {
+      end = start + 1;
+      while (end < entries.size()
+          && entries.get(start).isPartitionable
+          && entries.get(end).isPartitionable) {
+        end++;
+      }
+      List<PartitionedEntry> group = entries.subList(start, end);
+      ClusterState applied = tryApply(state, group);
+      if (applied != null) {
+        state = applied;
+        batches.add(
+            new Batch(group.size(), new EntryApplier.Applied(state, group.getLast().getEntry())));
+        continue;
+      }
+      for (PartitionedEntry entry : group) {
+        EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, entry.getEntry());
+        state = outcome.state();
+        batches.add(new Batch(1, outcome));
+      }
+    }
+    return batches;
+  }
+
+  /**
+   * Returns null if an entry does not apply, or if the entries are too small. No entry but the last
+   * may change the feature level.
+   */
+  public @Nullable ClusterState tryApply(ClusterState base, List<PartitionedEntry> entries) {
+    List<Step> steps = new ArrayList<>();
+    entries.forEach(entry -> steps.addAll(entry.steps));
+    if (PartitionedEntry.countJobWrites(steps) < minWriteCount || !formChain(base, entries)) {
+      return null;
+    }
+    var digests = new EntryDigests(entries);
+    ClusterState state = base;
+    try {
+      for (int start = 0, end; start < steps.size(); start = end) {
+        end = start + 1;
+        while (end < steps.size()
+            && steps.get(end).isPartitionable() == steps.get(start).isPartitionable()) {
+          end++;
+        }
+        state = applySteps(state, steps.subList(start, end), digests);
+      }
+    } catch (RuntimeException _) {
+      // The serial applier finds the first failure in log order, and describes it.
+      return null;
+    }
+    return digests.matchPredictions(base.digest)
+        ? state.withHead(EntryApplier.getHeadAfter(entries.getLast().getEntry()))
+        : null;
+  }
+
+  /** Returns whether each entry follows its predecessor, if that has the predicted digest. */
+  private static boolean formChain(ClusterState base, List<PartitionedEntry> entries) {
+    ClusterState predicted = new ClusterState(base);
+    for (PartitionedEntry partitioned : entries) {
+      Entry entry = partitioned.getEntry();
+      if (EntryApplier.checkPreconditions(predicted, entry) != null) {
+        return false;
+      }
+      predicted.head = EntryApplier.getHeadAfter(entry);
+      predicted.digest = entry.getDigest();
+    }
+    return true;
+  }
+
+  private ClusterState applySteps(ClusterState base, List<Step> steps, EntryDigests digests) {
+    if (steps.getFirst().isPartitionable()
+        && PartitionedEntry.countJobWrites(steps) >= minWriteCount) {
+      return new ParallelRun(base, steps, digests).applySteps(mapper);
+    }
+    EntryDigests.Writer writer = digests.createWriter(base);
+    for (Step step : steps) {
+      PendingHashes hashes = writer.beginEntry(step.sequence());
+      writer.state =
+          TransactionApplier.applyTransaction(
+              writer.state, step.transaction(), step.sequence(), hashes);
+    }
+    return writer.finishWrites();
+  }
+}
