@@ -1,7 +1,5 @@
 package dev.tiller.simulator;
 
-import dev.tiller.server.log.driver.CommittedEntry;
-import dev.tiller.core.state.scrub.ApplyComparison;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
@@ -9,6 +7,8 @@ import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.scrub.ApplyComparison;
+import dev.tiller.server.log.driver.CommittedEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;

@@ -2,13 +2,12 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 
-import dev.tiller.server.log.driver.CommittedEntry;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
 import dev.tiller.server.config.AdaptiveTimeouts;
+import dev.tiller.server.log.driver.CommittedEntry;
 import dev.tiller.server.log.driver.LogEnvironment.LogThread;
 import dev.tiller.server.log.driver.RaftLog;
 import dev.tiller.server.log.driver.RaftLogOptions;

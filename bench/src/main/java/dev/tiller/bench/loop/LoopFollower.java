@@ -2,15 +2,15 @@ package dev.tiller.bench.loop;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.tiller.server.jvm.CallerRunsListMapper;
+import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.apply.ParallelApplier;
 import dev.tiller.core.state.apply.PartitionedEntry;
 import dev.tiller.core.state.collections.ListMapper;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.server.jvm.CallerRunsListMapper;
 import java.io.UncheckedIOException;
-import com.google.common.collect.Lists;
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.apply.EntryApplier;
 import java.util.List;
 
 /** A follower's state, which shares no object with the leader's. */
@@ -19,13 +19,15 @@ final class LoopFollower {
   private static final int ENTRIES_PER_CALL = 4;
 
   private final ListMapper mapper = CallerRunsListMapper.createForProcessors("partition");
-  private final ParallelApplier applier = new ParallelApplier(mapper, ParallelApplier.MIN_WRITE_COUNT);
+  private final ParallelApplier applier =
+      new ParallelApplier(mapper, ParallelApplier.MIN_WRITE_COUNT);
   private ClusterState state = ClusterState.EMPTY;
 
   /** Parses and applies {@code entries}. An entry applies only if it yields the leader's digest. */
   ClusterState applyEntries(List<byte[]> entries) {
     for (List<byte[]> group : Lists.partition(entries, ENTRIES_PER_CALL)) {
-      for (var batch : applier.applyEntries(state, mapper.mapAll(group, LoopFollower::parseEntry))) {
+      for (var batch :
+          applier.applyEntries(state, mapper.mapAll(group, LoopFollower::parseEntry))) {
         checkState(
             batch.outcome() instanceof EntryApplier.Applied,
             "the entry after sequence=%s did not apply: %s",

@@ -1,6 +1,5 @@
 package dev.tiller.bench.server;
 
-import dev.tiller.server.log.driver.CommittedEntry;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,6 +13,7 @@ import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.ServerHooks;
 import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.log.driver.CommittedEntry;
 import dev.tiller.server.log.driver.ReplicatedLog;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.storage.DiskHook;

@@ -2,7 +2,6 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.decision.ControllerCounters;
@@ -36,6 +35,7 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.state.scrub.Scrubber;
 import java.util.ArrayList;
 import java.util.List;

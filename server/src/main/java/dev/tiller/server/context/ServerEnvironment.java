@@ -1,7 +1,7 @@
 package dev.tiller.server.context;
 
-import dev.tiller.core.state.apply.ParallelApplier;
 import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.state.apply.ParallelApplier;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;

@@ -2,7 +2,6 @@ package dev.tiller.server.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.tiller.server.log.driver.CommittedEntry;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.commands.FeatureGate;
@@ -38,6 +37,7 @@ import dev.tiller.server.gateway.GatewayHost;
 import dev.tiller.server.health.PeerMonitor;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.leader.Leadership;
+import dev.tiller.server.log.driver.CommittedEntry;
 import dev.tiller.server.log.driver.ReplicatedLog;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.storage.SnapshotContent;

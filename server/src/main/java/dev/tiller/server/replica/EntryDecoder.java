@@ -1,16 +1,15 @@
 package dev.tiller.server.replica;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.core.model.Entry;
+import dev.tiller.core.state.apply.EntrySummary;
 import dev.tiller.core.state.apply.PartitionedEntry;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.server.log.driver.CommittedEntry;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.core.model.Entry;
-import dev.tiller.core.state.apply.EntrySummary;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

@@ -1,18 +1,11 @@
 package dev.tiller.server.replica;
 
-import dev.tiller.core.state.apply.PartitionedEntry;
-import java.util.Objects;
-import dev.tiller.server.log.driver.CommittedEntry;
-import dev.tiller.core.state.apply.ParallelApplier;
-import dev.tiller.core.model.Entry;
-import java.util.ArrayList;
-import dev.tiller.server.replica.EntryDecoder.DecodedEntry;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.TokenBucket;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.state.ClusterState;
@@ -20,6 +13,8 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.apply.EntryInputs;
 import dev.tiller.core.state.apply.EntrySummary;
+import dev.tiller.core.state.apply.ParallelApplier;
+import dev.tiller.core.state.apply.PartitionedEntry;
 import dev.tiller.core.state.scrub.RecordHashes;
 import dev.tiller.core.state.scrub.Scrubber;
 import dev.tiller.core.state.snapshot.Snapshot;
@@ -33,11 +28,15 @@ import dev.tiller.server.context.ServerEnvironment.Stage;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.leader.Leadership;
 import dev.tiller.server.leader.PredictedEntry;
+import dev.tiller.server.log.driver.CommittedEntry;
 import dev.tiller.server.log.storage.SnapshotContent;
+import dev.tiller.server.replica.EntryDecoder.DecodedEntry;
 import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +84,10 @@ public final class Replica {
     this.forwarder = forwarder;
     this.publisher = publisher;
     this.decoder = new EntryDecoder(context.environment().getExecutor(Component.ENCODER));
-    this.applier = new ParallelApplier(context.environment().getPartitionMapper(), context.environment().getMinParallelWriteCount());
+    this.applier =
+        new ParallelApplier(
+            context.environment().getPartitionMapper(),
+            context.environment().getMinParallelWriteCount());
     this.timeline = new StoredTimeline(context);
     this.snapshotGate = new SnapshotGate(context, peers, divergence);
     this.fetcher = new StateFetcher(context, peers);
@@ -215,7 +217,11 @@ public final class Replica {
     for (int start = 0; start < entries.size(); ) {
       ClusterState state = batches.isEmpty() ? applied : batches.getLast().outcome().state();
       List<PartitionedEntry> decodable =
-          decoded.stream().skip(start).takeWhile(Objects::nonNull).map(DecodedEntry::partitioned).toList();
+          decoded.stream()
+              .skip(start)
+              .takeWhile(Objects::nonNull)
+              .map(DecodedEntry::partitioned)
+              .toList();
       if (decodable.isEmpty()) {
         byte[] bytes = entries.get(start++).bytes();
         batches.add(new ParallelApplier.Batch(1, EntryApplier.applyEntry(state, bytes)));
@@ -230,7 +236,10 @@ public final class Replica {
       for (int count = 1; count <= batch.entryCount(); count++, position++) {
         context.environment().recordLatency(Stage.APPLY, nanosPerEntry);
         if (count < batch.entryCount()) {
-          recordInnerEntry(entries.get(position), Objects.requireNonNull(decoded.get(position)), batch.outcome().state());
+          recordInnerEntry(
+              entries.get(position),
+              Objects.requireNonNull(decoded.get(position)),
+              batch.outcome().state());
         } else {
           adoptOutcome(entries.get(position), decoded.get(position), batch.outcome());
         }
@@ -239,7 +248,8 @@ public final class Replica {
   }
 
   /** An entry before the last of its batch has no state, and is published with the batch's. */
-  private void recordInnerEntry(CommittedEntry committed, DecodedEntry decoded, ClusterState stateAfterBatch) {
+  private void recordInnerEntry(
+      CommittedEntry committed, DecodedEntry decoded, ClusterState stateAfterBatch) {
     Entry entry = decoded.entry();
     divergence.recordState(committed.index(), EntryApplier.getHeadAfter(entry), entry.getDigest());
     Hop.APPLIED.recordNumbers(entry.getSequence(), committed.index());

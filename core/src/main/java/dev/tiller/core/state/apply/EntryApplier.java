@@ -1,6 +1,5 @@
 package dev.tiller.core.state.apply;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Entry;
@@ -8,6 +7,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.InvariantViolationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The total function from a state and a committed entry to the next state. An {@link Error}, such

@@ -2,7 +2,6 @@ package dev.tiller.core.state.apply;
 
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.apply.PartitionedEntry.Step;
 import dev.tiller.core.state.collections.ListMapper;
 import java.util.ArrayList;

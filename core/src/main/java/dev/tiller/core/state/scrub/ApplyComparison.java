@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Checks {@link ParallelApplier} against {@link EntryApplier}, for the tests of several modules. */
+/**
+ * Checks {@link ParallelApplier} against {@link EntryApplier}, for the tests of several modules.
+ */
 public final class ApplyComparison {
   /** The servers' mapper begins with the first element. */
   private static final ListMapper REVERSE_MAPPER =

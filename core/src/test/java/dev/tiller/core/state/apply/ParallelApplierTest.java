@@ -41,7 +41,8 @@ class ParallelApplierTest {
         ClusterInfo.newBuilder()
             .setFeatureLevel(FeatureLevels.SUPPORTED)
             .addMembers(Member.newBuilder().setId(1).setVoter(true));
-    proposed = applySerially(proposed, List.of(Transaction.newBuilder().setClusterInfo(info).build()), 0);
+    proposed =
+        applySerially(proposed, List.of(Transaction.newBuilder().setClusterInfo(info).build()), 0);
     proposeEntry(putJob(proposed, LOW, "a"), putJob(proposed, HIGH, "b"));
     entries.clear();
     base = proposed;
@@ -122,7 +123,9 @@ class ParallelApplierTest {
   @Test
   void taskIdsOfOneTransactionMayDecrease() {
     proposeEntry(
-        startTask(HIGH, 0, 2, 0, 1000).toBuilder().mergeFrom(startTask(LOW, 0, 1, 1, 1000)).build());
+        startTask(HIGH, 0, 2, 0, 1000).toBuilder()
+            .mergeFrom(startTask(LOW, 0, 1, 1, 1000))
+            .build());
     assertOutcomes(Applied.class);
   }
 

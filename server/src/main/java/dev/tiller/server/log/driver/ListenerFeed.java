@@ -1,6 +1,5 @@
 package dev.tiller.server.log.driver;
 
-import java.util.ArrayList;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Membership;
@@ -9,6 +8,7 @@ import dev.tiller.server.log.driver.LogEnvironment.LogThread;
 import dev.tiller.server.log.driver.ReplicatedLog.Listener;
 import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.tracing.Hop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
