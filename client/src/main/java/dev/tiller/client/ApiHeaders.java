@@ -8,6 +8,7 @@ public final class ApiHeaders {
   public static final String CLOCK = "tiller-clock";
   public static final String TIMEOUT = "tiller-timeout-ms";
   public static final String FINAL_REFUSAL = "tiller-final";
+  public static final String PREFER_OTHER = "tiller-prefer-other";
   public static final String LOG_NEXT_OFFSET = "tiller-next-offset";
   public static final String LOG_COMPLETE = "tiller-complete";
 

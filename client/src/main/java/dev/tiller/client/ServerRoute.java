@@ -9,6 +9,9 @@ final class ServerRoute {
   private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(5);
   private static final long RAMP_NANOS = SECONDS.toNanos(2);
 
+  /** After this long the server gets a request again, and its answer may renew the preference. */
+  private static final long PREFERENCE_NANOS = SECONDS.toNanos(1);
+
   final String name;
   final Transport transport;
 
@@ -20,6 +23,7 @@ final class ServerRoute {
   private long avoidedNanos;
   private long restoredNanos = Long.MIN_VALUE / 2;
   private double turnCredit;
+  private long preferenceNanos = Long.MIN_VALUE / 2;
 
   ServerRoute(String name, Transport transport) {
     this.name = name;
@@ -55,8 +59,19 @@ final class ServerRoute {
     turnCredit = 0;
   }
 
-  /** Returns false for a share of the calls that falls from all to none after a return. */
+  /** The server has asked the client to use others, as a leader does. */
+  void recordPreferenceForOthers(long nowNanos) {
+    preferenceNanos = nowNanos;
+  }
+
+  /**
+   * Returns false while the server prefers others, and for a share of the calls that falls from all
+   * to none after a return.
+   */
   boolean tryTakeTurn(long nowNanos) {
+    if (nowNanos - preferenceNanos < PREFERENCE_NANOS) {
+      return false;
+    }
     turnCredit += Math.min(1, (double) (nowNanos - restoredNanos) / RAMP_NANOS);
     if (turnCredit < 1) {
       return false;

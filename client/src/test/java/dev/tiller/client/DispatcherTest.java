@@ -64,6 +64,7 @@ class DispatcherTest {
     boolean hasInvalidCertificate;
     boolean neverConnects;
     boolean isBehindLoadBalancer;
+    boolean prefersOthers;
 
     @Override
     public void sendRequest(ApiRequest<?> request, String idempotencyKey, Listener listener) {
@@ -122,7 +123,9 @@ class DispatcherTest {
         } else if (body != null) {
           listener.onReply(new HttpReply(status, new DefaultHttp2Headers(), body));
         } else {
-          listener.onReply(createReply(status, null));
+          HttpReply reply = createReply(status, null);
+          reply.headers().setBoolean(ApiHeaders.PREFER_OTHER, prefersOthers);
+          listener.onReply(reply);
         }
       }
     }
@@ -134,6 +137,26 @@ class DispatcherTest {
 
     assertThat(servers).allSatisfy(server -> assertThat(server.receivedKeys).hasSize(400));
     assertThat(dispatcher.getStatistics().hedgeCount()).isZero();
+  }
+
+  @Test
+  void serverThatPrefersOthersGetsRequestsOnlyToRenewThatOrIfTheyFail() {
+    FakeServer leader = servers.getFirst();
+    leader.prefersOthers = true;
+    runLoad(2500, 2);
+    assertThat(leader.receivedKeys).hasSizeBetween(3, 9);
+
+    servers.subList(1, 5).forEach(server -> server.refusesConnections = true);
+    runLoad(200, 2);
+    assertThat(getMaxLatencyMillis()).isLessThan(50);
+    assertThat(results).hasSizeGreaterThan(5350);
+
+    servers.forEach(server -> server.refusesConnections = false);
+    leader.prefersOthers = false;
+    runLoad(4000, 2);
+    leader.receivedKeys.clear();
+    runLoad(1000, 2);
+    assertThat(leader.receivedKeys).hasSize(400);
   }
 
   @Test

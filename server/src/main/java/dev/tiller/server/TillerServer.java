@@ -15,7 +15,6 @@ import dev.tiller.server.admin.IncarnationFile;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerCredentials;
 import dev.tiller.server.config.Timeouts;
-import dev.tiller.server.context.NodeStatus;
 import dev.tiller.server.context.ServerEnvironment;
 import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.server.http.HttpApiServer;
@@ -245,7 +244,9 @@ public final class TillerServer implements AutoCloseable {
       CompletableFuture<Void> drained = node.beginShutdown();
       waitUntil(() -> drained.isDone() || !node.getStatus().hasQuorum(), DRAIN_TIMEOUT);
       waitUntil(
-          () -> node.getGateway().getPrimaryWorkerCount() == 0 || !isAnyPeerServing(),
+          () ->
+              node.getGateway().getPrimaryWorkerCount() == 0
+                  || node.getStatus().countServingPeers() == 0,
           WORKER_MOVE_TIMEOUT);
     }
     stopParts();
@@ -332,18 +333,6 @@ public final class TillerServer implements AutoCloseable {
 
   private boolean usesHttps() {
     return !ServerAddresses.isLoopback(config.getSelf().getHost());
-  }
-
-  private boolean isAnyPeerServing() {
-    for (NodeStatus.Server server : node.getStatus().servers()) {
-      if (server.member().getId() != config.serverId()
-          && server.responsive()
-          && server.status() != null
-          && server.status().getUnavailableReason().isEmpty()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void schedulePeriodically(Runnable task, Duration interval) {

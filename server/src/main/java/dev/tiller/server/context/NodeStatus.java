@@ -37,6 +37,20 @@ public record NodeStatus(
     }
   }
 
+  /** Returns how many other servers are responsive, and report that they serve. */
+  public int countServingPeers() {
+    int count = 0;
+    for (Server server : servers) {
+      if (server.member().getId() != serverId
+          && server.responsive()
+          && server.status() != null
+          && server.status().getUnavailableReason().isEmpty()) {
+        count++;
+      }
+    }
+    return count;
+  }
+
   public boolean isServing() {
     return unavailableReason.isEmpty();
   }

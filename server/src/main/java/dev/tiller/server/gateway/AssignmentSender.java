@@ -50,9 +50,6 @@ final class AssignmentSender {
 
   private static final int CONFIRMATION_BYTES = LAUNCH_BURST_BYTES / 2;
 
-  /** A larger launch that the worker may have from elsewhere is sent only on request. */
-  private static final int MAX_COPIED_LAUNCH_BYTES = 1024;
-
   private final WorkerConnection connection;
   private final LaunchVerifier verifier;
   private final ChunkIndex sentChunks = new ChunkIndex();
@@ -181,7 +178,29 @@ final class AssignmentSender {
     }
   }
 
-  private static boolean isOrder(long taskId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
+  /**
+   * Sends the assignment if the worker has not acted on every start and stop since {@code old}.
+   *
+   * @param delayNanos for how long the assignment was deferred
+   */
+  void sendIfUnconfirmed(
+      ClusterState state, WorkerState worker, @Nullable WorkerState old, long delayNanos) {
+    worker.forEachChangedTask(
+        old,
+        (taskId, _, oldSlot, newSlot) -> {
+          Task task = Slots.findTask(newSlot, taskId);
+          urgent |=
+              task != null
+                  && isOrder(taskId, oldSlot, newSlot)
+                  && (mustStop(task) || task.getReportNumber() == 0);
+        });
+    if (urgent) {
+      sendIfNewer(state, worker, delayNanos);
+    }
+  }
+
+  /** Returns whether the change of the slot starts or stops the task. */
+  static boolean isOrder(long taskId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
     Task task = Slots.findTask(newSlot, taskId);
     if (task == null || !mustStop(task)) {
       return task != null && oldSlot == null && !Slots.isStarted(task);
@@ -197,6 +216,10 @@ final class AssignmentSender {
 
   /** Sends the assignment if the worker lacks its version. */
   void sendIfNewer(ClusterState state, WorkerState worker) {
+    sendIfNewer(state, worker, 0);
+  }
+
+  private void sendIfNewer(ClusterState state, WorkerState worker, long delayNanos) {
     if (worker.assignmentVersion() <= sentVersion) {
       urgent = false;
       return;
@@ -214,7 +237,7 @@ final class AssignmentSender {
           .setContainedPosition(contained)
           .addAllIntermediatePositions(Histories.listIntermediatePositions(state, contained));
     }
-    Assignment built = assignment.build();
+    Assignment built = assignment.setDelayNanos(delayNanos).build();
     laterBytes += built.getSerializedSize();
     if (awaitedBytes + laterBytes >= CONFIRMATION_BYTES) {
       built = assignment.setNeedsConfirmation(true).build();
@@ -294,8 +317,7 @@ final class AssignmentSender {
     boolean mayBeCopy = standby || base == null;
     for (TaskLaunch launch : launches.subList(0, listedCount)) {
       if (mayWithholdLaunches
-          && (unconfirmedBytes >= LAUNCH_BURST_BYTES
-              || (mayBeCopy && Launches.getMaxBytes(launch) > MAX_COPIED_LAUNCH_BYTES))) {
+          && (unconfirmedBytes >= LAUNCH_BURST_BYTES || (mayBeCopy && Launches.isLarge(launch)))) {
         assignment.addWithheldTaskIds(launch.getTaskId());
       } else if (!verifier.isIntact(state, launch)) {
         listWithoutLaunch(assignment, launch.getTaskId());

@@ -2,11 +2,9 @@ package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.concurrent.CoalescedTask;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -31,9 +29,6 @@ public final class Gateway {
   private volatile ClusterState latestState = ClusterState.EMPTY;
   private volatile View latestView = View.INITIAL;
 
-  /** Confined to the dispatcher. */
-  private ClusterState dispatchedState = ClusterState.EMPTY;
-
   /**
    * @param dispatcher wakes the shards that a new state concerns, so that the caller of {@link
    *     #setState} wakes one thread only
@@ -42,12 +37,14 @@ public final class Gateway {
   public Gateway(
       int serverId, Executor dispatcher, List<Executor> shardExecutors, GatewayHost host) {
     this.host = host;
-    this.dispatchTask = new CoalescedTask(dispatcher, this::dispatchState);
     this.shards =
         shardExecutors.stream()
             .map(executor ->
                 new GatewayShard(serverId, shardExecutors.size(), executor, host, ignoredRenewals))
             .toList();
+    var stateDispatcher = new StateDispatcher(shards);
+    this.dispatchTask =
+        new CoalescedTask(dispatcher, () -> stateDispatcher.dispatchState(latestState));
   }
 
   public void onMessage(WorkerConnection connection, WorkerMessage message) {
@@ -64,13 +61,13 @@ public final class Gateway {
   }
 
   public void setState(ClusterState state) {
-    latestState = state;
     long nowNanos = host.readNanos();
     boolean hasSubscribers = false;
     for (GatewayShard shard : shards) {
       shard.setState(state, nowNanos);
       hasSubscribers |= shard.hasSubscribers();
     }
+    latestState = state;
     // A server that is catching up has no workers to push to. The tick covers the first one.
     if (hasSubscribers) {
       dispatchTask.scheduleRun();
@@ -86,8 +83,8 @@ public final class Gateway {
 
   public void handleTimers() {
     ignoredRenewals.handleTimers(host.readNanos());
-    shards.forEach(GatewayShard::handleTimers);
     dispatchTask.scheduleRun();
+    shards.forEach(GatewayShard::handleTimers);
   }
 
   public int getPrimaryWorkerCount() {
@@ -107,32 +104,6 @@ public final class Gateway {
   }
 
   private GatewayShard getShard(String workerName) {
-    return shards.get(getShardIndex(workerName));
-  }
-
-  private int getShardIndex(String workerName) {
-    return Transport.getLoopIndex(workerName, shards.size());
-  }
-
-  private void dispatchState() {
-    ClusterState previous = dispatchedState;
-    ClusterState state = latestState;
-    dispatchedState = state;
-    var changedIndexes = new BitSet();
-    state
-        .getWorkers()
-        .forEachChangedKey(
-            previous.getWorkers(),
-            workerId -> {
-              WorkerState worker = state.findWorker(workerId);
-              if (worker != null) {
-                changedIndexes.set(getShardIndex(worker.info().getName()));
-              }
-            });
-    for (int index = 0; index < shards.size(); index++) {
-      if (changedIndexes.get(index) || shards.get(index).isAwaitingState()) {
-        shards.get(index).schedulePush();
-      }
-    }
+    return shards.get(Transport.getLoopIndex(workerName, shards.size()));
   }
 }

@@ -18,6 +18,11 @@ public interface GatewayHost {
 
   long readNanos();
 
+  /** Returns whether workers should have their primary connections to other servers. */
+  default boolean prefersOtherServers() {
+    return false;
+  }
+
   /**
    * Forwards {@code batch} until it has applied.
    *

@@ -22,9 +22,11 @@ import dev.tiller.server.admission.Acceptance;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.gateway.Gateway.View;
+import dev.tiller.server.gateway.WorkerChange.Urgency;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -44,6 +46,9 @@ final class GatewayShard {
 
   private static final int EVENTS_PER_DRAIN = 256;
 
+  /** The first assignments are written before further ones are built. */
+  private static final int CHANGES_PER_PUSH = 256;
+
   private final int serverId;
   private final Executor executor;
   private final GatewayHost host;
@@ -57,6 +62,8 @@ final class GatewayShard {
   private final TokenBucket inboxPacer;
   private final IgnoredRenewals ignoredRenewals;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<WorkerChange> changes = new ConcurrentLinkedQueue<>();
+  private final DeferredChanges deferredChanges = new DeferredChanges();
   private final Map<WorkerConnection, Session> sessions = new LinkedHashMap<>();
   private final LaunchRequests launchRequests = new LaunchRequests();
   private final LaunchVerifier launchVerifier = new LaunchVerifier();
@@ -126,6 +133,16 @@ final class GatewayShard {
   void setState(ClusterState newState, long nowNanos) {
     latestState = newState;
     latestStateNanos = nowNanos;
+  }
+
+  /** The shard reads {@code change} at its next push or tick. */
+  void queueChange(WorkerChange change) {
+    changes.add(change);
+  }
+
+  /** Only {@link Session#primary} may be read on another thread. */
+  @Nullable Session findSession(int workerId) {
+    return index.findSession(workerId);
   }
 
   void schedulePush() {
@@ -216,7 +233,7 @@ final class GatewayShard {
     session.assignments.recordStandby(standby);
     if (session.assignments.isSubscribed()) {
       pushAssignments();
-      indexSession(session);
+      indexSession(session, false);
     } else {
       // The worker may have left the history of these reports.
       session.reports.clear();
@@ -234,12 +251,12 @@ final class GatewayShard {
     }
   }
 
-  /** Starts or continues the session's assignments. */
-  private void indexSession(Session session) {
+  /** Starts or continues the session's assignments. A promotion ends the deferral of changes. */
+  private void indexSession(Session session, boolean promoted) {
     WorkerState worker = session.findWorker(state);
     // A restarted server's snapshot may hold a key that it has since revoked.
     if (worker != null && hasServed) {
-      WorkerState checked = index.containsSession(session) ? worker : null;
+      WorkerState checked = index.containsSession(session) && !promoted ? worker : null;
       index.addSession(session, worker.id());
       session.assignments.sendIfUrgent(state, worker, checked);
     }
@@ -265,7 +282,7 @@ final class GatewayShard {
             observedSequence,
             new Acceptance(state.getSequence(), session.heardNanos));
     session.assignments.recordRenewal(renew);
-    indexSession(session);
+    indexSession(session, promoted);
     probes.recordRenewal(state, session);
     if (session.assignments.isWorkerInHistory(state)) {
       heldRenewals.dropRenewal(session);
@@ -361,6 +378,7 @@ final class GatewayShard {
             .setAssignmentVersion(worker.assignmentVersion())
             .setSequence(session.sentSequence)
             .setPosition(Histories.getPosition(state))
+            .setPrefersStandby(host.prefersOtherServers())
             .addAllFailedServerIds(view.failedServerIds());
     HistoryPosition contained =
         session.assignments.findContainedPosition(state, grant.getPosition());
@@ -381,6 +399,7 @@ final class GatewayShard {
                     .setServerId(serverId)
                     .setProtocolLevel(PROTOCOL_LEVEL)
                     .setServing(view.serving())
+                    .setPrefersStandby(host.prefersOtherServers())
                     .setWorkerCount(latestState.getWorkers().size())
                     .addAllMembers(view.members())
                     .setSequence(session.sentSequence)
@@ -392,33 +411,48 @@ final class GatewayShard {
         GatewayMessage.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason)).build());
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void pushAssignments() {
     long publishedNanos = latestStateNanos;
-    ClusterState previous = state;
-    state = latestState;
-    if (state != previous) {
+    advanceState();
+    if (changes.isEmpty()) {
+      return;
+    }
+    WorkerChange change;
+    for (int count = 0; count < CHANGES_PER_PUSH && (change = changes.poll()) != null; count++) {
+      advanceState();
+      pushChange(change);
+    }
+    if (!changes.isEmpty()) {
+      pushTask.scheduleRun();
+    }
+    host.recordAssignmentLatency(host.readNanos() - publishedNanos);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void advanceState() {
+    if (state != latestState) {
+      state = latestState;
       batches.releaseReports(state);
       launchRequests.answerRequests(state);
       announceAwaitedState();
     }
-    if (state.getWorkers() == previous.getWorkers()) {
-      return;
+  }
+
+  private void pushChange(WorkerChange change) {
+    if (change.revokesKey()) {
+      checkAuthorizations(Objects.requireNonNull(change.old()).info().getName());
     }
-    state
-        .getWorkers()
-        .forEachChangedKey(
-            previous.getWorkers(),
-            workerId -> {
-              closeIfRevoked(previous.findWorker(workerId), state.findWorker(workerId));
-              Session session = index.findSession(workerId);
-              WorkerState worker = session == null ? null : session.findWorker(state);
-              if (session != null && worker != null) {
-                session.assignments.sendIfUrgent(state, worker, previous.findWorker(workerId));
-              }
-              probes.recordChange(state, workerId, previous.findWorker(workerId), session);
-            });
-    host.recordAssignmentLatency(host.readNanos() - publishedNanos);
+    Session session = index.findSession(change.workerId());
+    WorkerState worker = session == null ? null : session.findWorker(state);
+    if (session != null && worker != null) {
+      if (change.urgency() == Urgency.PRIMARY && !session.primary) {
+        deferredChanges.deferChange(session, change, host.readNanos());
+      } else {
+        session.assignments.sendIfUrgent(
+            state, worker, change.urgency() == Urgency.NONE ? worker : change.old());
+      }
+    }
+    probes.recordChange(state, change, session);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -431,12 +465,10 @@ final class GatewayShard {
   }
 
   /** A revoked key loses its silent connections too. */
-  private void closeIfRevoked(@Nullable WorkerState old, @Nullable WorkerState worker) {
-    if (old != null && (worker == null || (worker.isRevoked() && !old.isRevoked()))) {
-      sessions.keySet().stream()
-          .filter(connection -> connection.getWorkerName().equals(old.info().getName()))
-          .forEach(WorkerConnection::checkAuthorization);
-    }
+  private void checkAuthorizations(String workerName) {
+    sessions.keySet().stream()
+        .filter(connection -> connection.getWorkerName().equals(workerName))
+        .forEach(WorkerConnection::checkAuthorization);
   }
 
   private void changeView(View newView) {
@@ -470,6 +502,8 @@ final class GatewayShard {
     inbox.add(() -> probes.reportTimeouts(view.serving(), tickNanos));
     drainInbox();
     long nowNanos = host.readNanos();
+    deferredChanges.sendLateChanges(
+        state, nowNanos, session -> probes.watchLaunches(state, session));
     probes.handleTick(state, sessions.values(), nowNanos);
     heldRenewals.checkRenewals(state, renewal -> queueRenewal(renewal, true));
     batches.handleTimers(nowNanos);
@@ -502,7 +536,7 @@ final class GatewayShard {
         !session.primary && session.assignments.isSubscribed() ? session.findWorker(state) : null;
     Session indexed = worker == null ? null : index.findSession(worker.id());
     if (worker != null && (indexed == null || indexed.findWorker(state) == null)) {
-      indexSession(session);
+      indexSession(session, false);
     }
   }
 }

@@ -21,6 +21,9 @@ final class Launches {
 
   private static final int MAX_PORT_BYTES = 3;
 
+  /** A larger launch that the worker may have from elsewhere is sent only on request. */
+  private static final int MAX_SMALL_BYTES = 1024;
+
   private Launches() {}
 
   /**
@@ -71,9 +74,24 @@ final class Launches {
 
   /** Bounds the size of {@code launch} with all its content. It is constant for a task. */
   static int getMaxBytes(TaskLaunch launch) {
-    TaskTemplate template = launch.getTemplate();
+    return getMaxBytes(launch.getTemplate(), launch.getPortsCount());
+  }
+
+  static boolean isLarge(TaskLaunch launch) {
+    return getMaxBytes(launch) > MAX_SMALL_BYTES;
+  }
+
+  /** Like {@link #isLarge(TaskLaunch)}, without building the launch. */
+  static boolean isLarge(ClusterState state, String jobName, Task task) {
+    JobState job = state.findJob(jobName);
+    JobVersion version = job == null ? null : job.findRevision(task.getRevision());
+    return version != null
+        && getMaxBytes(version.getSpec().getTask(), task.getPortsCount()) > MAX_SMALL_BYTES;
+  }
+
+  private static int getMaxBytes(TaskTemplate template, int portCount) {
     return MAX_HEADER_BYTES
-        + MAX_PORT_BYTES * launch.getPortsCount()
+        + MAX_PORT_BYTES * portCount
         + template.getSerializedSize()
         + template.getContentBytes()
         // The tag and length of a chunk take less than its id.

@@ -45,7 +45,7 @@ final class Session {
   boolean closed;
 
   /** Changed only by {@link SessionIndex}. */
-  boolean primary;
+  volatile boolean primary;
 
   /** For a standby connection, the server of the primary one; otherwise 0. */
   int primaryServerId;

@@ -1,15 +1,16 @@
 package dev.tiller.server.gateway;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** For each worker, the session on which this gateway sends its assignments. */
 @SuppressWarnings("ReferenceEquality")
 final class SessionIndex {
-  private final Int2ObjectMap<Session> sessionsByWorkerId = new Int2ObjectOpenHashMap<>();
+  private final Map<Integer, Session> sessionsByWorkerId = new ConcurrentHashMap<>();
   private int primaryCount;
 
+  /** Thread-safe. */
   @Nullable Session findSession(int workerId) {
     return sessionsByWorkerId.get(workerId);
   }

@@ -88,18 +88,24 @@ final class WorkerProbes {
   }
 
   /** Call it for each changed worker, after {@code session} has sent its assignment. */
-  void recordChange(
-      ClusterState state, int workerId, @Nullable WorkerState old, @Nullable Session session) {
-    WorkerState worker = state.findWorker(workerId);
-    boolean isUnresponsive = worker != null && worker.isUnresponsive();
-    if (isUnresponsive != (old != null && old.isUnresponsive())) {
-      domains.setUnresponsiveWorker(workerId, isUnresponsive ? worker : null);
+  void recordChange(ClusterState state, WorkerChange change, @Nullable Session session) {
+    if (change.changesResponsiveness()) {
+      WorkerState worker = change.current();
+      boolean isUnresponsive = worker != null && worker.isUnresponsive();
+      domains.setUnresponsiveWorker(change.workerId(), isUnresponsive ? worker : null);
       if (isUnresponsive && session != null) {
         // The fault may be that of another gateway's connection.
         startProbe(session, state.getSequence());
       }
     }
-    if (session != null && session.assignments.getLastLaunchId() > session.probe.watchedTaskId) {
+    if (session != null) {
+      watchLaunches(state, session);
+    }
+  }
+
+  /** Call it after {@code session} may have sent an assignment. */
+  void watchLaunches(ClusterState state, Session session) {
+    if (session.assignments.getLastLaunchId() > session.probe.watchedTaskId) {
       session.probe.watchedTaskId = session.assignments.getLastLaunchId();
       launches.add(
           new SentLaunch(

@@ -88,6 +88,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final CoalescedTask tickTask;
   private final ShareContext shares;
   private final WriteAdmission writeAdmission;
+  private final LeaderOffload offload;
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile @Nullable ReplicatedLog log;
@@ -138,6 +139,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
             counters.shares,
             environment::readNanos);
     writeAdmission = new WriteAdmission(shares);
+    offload = new LeaderOffload(context.readNanos());
   }
 
   public void start(ReplicatedLog openedLog) {
@@ -173,6 +175,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
             - NANOSECONDS.toMillis(nowNanos);
     plannerService.handleTimers();
     writeAdmission.expireWaiters();
+    offload.recordStatus(getStatus(), nowNanos);
     revocationRelay.handleTimers(getStatus(), getLocalState());
     if (getStatus().isServing()) {
       servedNanos = context.readNanos();
@@ -360,6 +363,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return context.environment().getReplicaDelayNanos();
   }
 
+  /** Returns whether workers and clients that have a choice should use other servers. */
+  public boolean prefersOtherServers() {
+    return offload.isActive();
+  }
+
   public ShareContext getShares() {
     return shares;
   }
@@ -490,6 +498,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     @Override
     public long readNanos() {
       return context.readNanos();
+    }
+
+    @Override
+    public boolean prefersOtherServers() {
+      return offload.isActive();
     }
 
     @Override

@@ -28,7 +28,7 @@ class DeclinedRenewalTest {
             if (method.getName().equals("submitBatch")) {
               ((GatewayHost.BatchListener) arguments[2]).onApplied(100, false);
             }
-            return nowNanos;
+            return method.getReturnType() == boolean.class ? (Object) false : nowNanos;
           });
 
   private final WorkerConnection connection =

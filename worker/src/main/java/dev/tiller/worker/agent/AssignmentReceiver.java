@@ -71,7 +71,8 @@ final class AssignmentReceiver {
       return;
     }
     if (isNewer) {
-      acceptAssignment(link, packed.toBuilder().clearLaunches().addAllLaunches(launches).build());
+      Assignment unpacked = packed.toBuilder().clearLaunches().addAllLaunches(launches).build();
+      fetcher.runBackdated(packed.getDelayNanos(), () -> acceptAssignment(link, unpacked));
     } else if (!launches.isEmpty() && history.isContinuedBy(HistoryProof.of(packed))) {
       fetcher.addLaunches(launches);
       listener.onLaunches();

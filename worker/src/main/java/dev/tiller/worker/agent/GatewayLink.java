@@ -46,6 +46,7 @@ final class GatewayLink implements GatewayConnector.Listener {
   private boolean serving;
   private boolean awaitingStatus;
   private boolean answered;
+  private boolean prefersStandby;
   private long observedSequence;
 
   /** Until then the worker returns to this connection only if its primary fails. */
@@ -118,6 +119,11 @@ final class GatewayLink implements GatewayConnector.Listener {
     return serving;
   }
 
+  /** Returns whether the gateway has asked not to be the primary. */
+  boolean prefersStandby() {
+    return prefersStandby;
+  }
+
   /** The gateway's next status overrides this. */
   void assumeNotServing() {
     serving = false;
@@ -161,6 +167,10 @@ final class GatewayLink implements GatewayConnector.Listener {
     observedSequence =
         Longs.max(
             observedSequence, message.getStatus().getSequence(), message.getGrant().getSequence());
+    if (message.hasStatus() || message.hasGrant()) {
+      prefersStandby =
+          message.getStatus().getPrefersStandby() || message.getGrant().getPrefersStandby();
+    }
     if (message.hasStatus()) {
       awaitingStatus = false;
       answered = true;

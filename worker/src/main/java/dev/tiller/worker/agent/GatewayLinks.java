@@ -74,6 +74,9 @@ final class GatewayLinks {
   private boolean reportedUnreachable;
   private long rebalanceAtNanos;
 
+  /** Until then the worker stays with a primary that it has chosen because of a fault. */
+  private long handoverAtNanos;
+
   GatewayLinks(
       AgentConfig config,
       HistoryStore historyStore,
@@ -100,6 +103,7 @@ final class GatewayLinks {
   }
 
   void open() {
+    handoverAtNanos = loop.readNanos();
     postponeRebalance();
     updateLinks();
   }
@@ -226,6 +230,12 @@ final class GatewayLinks {
       postponeRebalance();
       rebalanceLinks(primary);
     }
+    if (primary != null && primary.prefersStandby() && loop.readNanos() - handoverAtNanos >= 0) {
+      GatewayLink successor = standbys.findWillingSuccessor();
+      if (successor != null) {
+        promoteStandby(successor);
+      }
+    }
     updateLinks();
   }
 
@@ -256,7 +266,7 @@ final class GatewayLinks {
   void recordOverdueGrant() {
     overdueGrantCount++;
     // Rebalancing costs handshakes, which a cluster that has just been slow cannot spare.
-    postponeRebalance();
+    postponeMoves();
     if (primary != null) {
       primary.recordOverdueGrant();
     }
@@ -274,7 +284,7 @@ final class GatewayLinks {
   void recordFirstAnswer(GatewayLink link) {
     if (link != primary && primary != null && standbys.contains(link) && link.canTakeOver()) {
       primary.avoidBriefly();
-      postponeRebalance();
+      postponeMoves();
       promoteStandby(link);
       updateLinks();
     }
@@ -379,16 +389,19 @@ final class GatewayLinks {
     int primaryRank = directory.getRank(currentPrimary.getServerId());
     int lastRank = primaryRank;
     if (!standbys.isEmpty()) {
-      GatewayLink best = standbys.findBest();
-      if (best.canTakeOver()
-          && !best.isAwaitingStatus()
-          && directory.getRank(best.getServerId()) < primaryRank) {
+      GatewayLink best = standbys.findWillingSuccessor();
+      if (best != null && directory.getRank(best.getServerId()) < primaryRank) {
         promoteStandby(best);
       }
       lastRank = directory.getRank(standbys.findWorst().getServerId());
     }
     standbys.detectSilentLinks();
     attempts.openPreferredTo(lastRank);
+  }
+
+  private void postponeMoves() {
+    postponeRebalance();
+    handoverAtNanos = rebalanceAtNanos;
   }
 
   private void postponeRebalance() {

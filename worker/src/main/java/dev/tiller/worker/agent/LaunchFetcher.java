@@ -32,6 +32,7 @@ final class LaunchFetcher {
   private final FollowedHistory history;
   private @Nullable Timer timer;
   private boolean progressed;
+  private long delayNanos;
 
   LaunchFetcher(
       EventLoop loop,
@@ -61,10 +62,17 @@ final class LaunchFetcher {
     }
   }
 
+  /** A timer that {@code action} starts counts from {@code elapsedNanos} ago. */
+  void runBackdated(long elapsedNanos, Runnable action) {
+    delayNanos = elapsedNanos;
+    action.run();
+    delayNanos = 0;
+  }
+
   /** Call it after each change of the withheld tasks. */
   void updateTimer() {
     if (timer == null && !tasks.getWithheldIds().isEmpty()) {
-      scheduleHedge(hedger.getTimeoutNanos());
+      scheduleHedge(hedger.getTimeoutNanos(), delayNanos);
     } else if (timer != null && tasks.getWithheldIds().isEmpty()) {
       cancelTimer();
     }
@@ -77,17 +85,17 @@ final class LaunchFetcher {
     }
   }
 
-  private void scheduleHedge(long timeoutNanos) {
+  private void scheduleHedge(long timeoutNanos, long elapsedNanos) {
     progressed = false;
     timer =
         loop.scheduleAction(
-            timeoutNanos,
+            Math.max(0, timeoutNanos - elapsedNanos),
             () -> {
               if (progressed) {
-                scheduleHedge(timeoutNanos);
+                scheduleHedge(timeoutNanos, 0);
               } else {
                 links.listLinks().forEach(this::sendRequest);
-                scheduleHedge(Math.min(BACKOFF_FACTOR * timeoutNanos, MAX_TIMEOUT_NANOS));
+                scheduleHedge(Math.min(BACKOFF_FACTOR * timeoutNanos, MAX_TIMEOUT_NANOS), 0);
               }
             });
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's standby connections, and which of them should succeed the primary. */
 final class Standbys implements Iterable<GatewayLink> {
@@ -14,14 +15,20 @@ final class Standbys implements Iterable<GatewayLink> {
   /** The first of these to answer that it is serving becomes primary. */
   private final List<GatewayLink> probedLinks = new ArrayList<>();
 
-  /** From the best successor of the primary to the first one to be replaced. */
+  /** From the best successor of the primary to the worst. */
   private final Comparator<GatewayLink> preference;
 
+  /** The last is the first one to be replaced. A change of leader replaces no connection. */
+  private final Comparator<GatewayLink> retentionOrder;
+
   Standbys(GatewayDirectory directory) {
-    preference =
+    Comparator<GatewayLink> byHealth =
         Comparator.comparing((GatewayLink link) -> !link.isServing())
-            .thenComparing(link -> !link.isTrusted())
-            .thenComparingInt(link -> directory.getRank(link.getServerId()));
+            .thenComparing(link -> !link.isTrusted());
+    Comparator<GatewayLink> byRank =
+        Comparator.comparingInt(link -> directory.getRank(link.getServerId()));
+    preference = byHealth.thenComparing(GatewayLink::prefersStandby).thenComparing(byRank);
+    retentionOrder = byHealth.thenComparing(byRank);
   }
 
   @Override
@@ -62,8 +69,16 @@ final class Standbys implements Iterable<GatewayLink> {
     return Collections.min(links, preference);
   }
 
+  /** Returns the best link if the worker may move to it without a fault of its primary. */
+  @Nullable GatewayLink findWillingSuccessor() {
+    GatewayLink best = links.isEmpty() ? null : findBest();
+    return best != null && best.canTakeOver() && !best.isAwaitingStatus() && !best.prefersStandby()
+        ? best
+        : null;
+  }
+
   GatewayLink findWorst() {
-    return Collections.max(links, preference);
+    return Collections.max(links, retentionOrder);
   }
 
   /** Returns the best first. */

@@ -30,6 +30,9 @@ public final class RequestResources implements AutoCloseable {
   /** Between calls of {@link #expireWaiters}. */
   public static final long EXPIRY_INTERVAL_MILLIS = 25;
 
+  /** Of each lane. Reads get no more processors on a large machine, where writes need them. */
+  private static final int MAX_READ_THREAD_COUNT = 2;
+
   private static final Duration PARSER_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REGISTRY_TIMEOUT = Duration.ofSeconds(60);
 
@@ -93,9 +96,12 @@ public final class RequestResources implements AutoCloseable {
     smallBodies = new PermitPool(context, Resource.BODIES, bodyBytes, "bytes for small bodies");
     largeBodies = new PermitPool(context, Resource.BODIES, bodyBytes, "bytes for large bodies");
     unsentResponses = new UnsentResponses(context, limits.unsentBytes());
+    int readThreadCount = Math.min(threadCount, MAX_READ_THREAD_COUNT);
     scans =
-        new ReadLane(context, Resource.SCANS, threadCount, Duration.ofMillis(600), replicaDelay);
-    lookups = new ReadLane(context, Resource.LOOKUPS, threadCount, Duration.ofMillis(900), () -> 0);
+        new ReadLane(
+            context, Resource.SCANS, readThreadCount, Duration.ofMillis(600), replicaDelay);
+    lookups =
+        new ReadLane(context, Resource.LOOKUPS, readThreadCount, Duration.ofMillis(900), () -> 0);
     monitoring = new ReadLane(context, Resource.MONITORING, 1, Duration.ofSeconds(5), () -> 0);
     // One flow can use threadCount of them.
     parsers = new PermitPool(context, Resource.PARSERS, threadCount + 1, "parsers of large bodies");

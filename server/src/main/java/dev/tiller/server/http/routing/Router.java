@@ -392,6 +392,9 @@ public final class Router implements Handler<HttpServerRequest> {
     private void sendContent(Content content, boolean refusable) {
       if (!finished) {
         finishCall();
+        if (node.prefersOtherServers() && !request.response().headWritten()) {
+          request.response().putHeader(ApiHeaders.PREFER_OTHER, "true");
+        }
         responder.sendContent(flow, 200, content, refusable);
       }
     }

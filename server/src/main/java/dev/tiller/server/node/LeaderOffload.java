@@ -1,0 +1,39 @@
+package dev.tiller.server.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tiller.server.context.NodeStatus;
+
+/**
+ * Decides whether this server asks its workers and clients to use other servers. See
+ * journal/leader-offload.md.
+ */
+final class LeaderOffload {
+  /** One other server would get all the load that the two can share. */
+  private static final int MIN_OTHER_SERVING_COUNT = 2;
+
+  /**
+   * The moves must not add to the backlog of a failover, or follow a server that comes and goes.
+   */
+  private static final long DELAY_NANOS = SECONDS.toNanos(2);
+
+  private long ineligibleNanos;
+  private volatile boolean isActive;
+
+  LeaderOffload(long nowNanos) {
+    ineligibleNanos = nowNanos;
+  }
+
+  void recordStatus(NodeStatus status, long nowNanos) {
+    if (status.leaderId() != status.serverId()
+        || status.countServingPeers() < MIN_OTHER_SERVING_COUNT) {
+      ineligibleNanos = nowNanos;
+    }
+    isActive = nowNanos - ineligibleNanos >= DELAY_NANOS;
+  }
+
+  /** Thread-safe. */
+  boolean isActive() {
+    return isActive;
+  }
+}

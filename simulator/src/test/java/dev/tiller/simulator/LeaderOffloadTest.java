@@ -1,0 +1,88 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.MILLISECOND;
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The leader is the primary gateway of no worker while two other servers serve. */
+class LeaderOffloadTest extends DirectedTest {
+  private static final int WORKER_COUNT = 30;
+
+  @Test
+  void workersLeaveEachLeaderWithoutAHandshakeAndThenStay() {
+    startCluster(5, WORKER_COUNT);
+    requireAllLeases();
+    // Every worker has then rebalanced its connections.
+    cluster.runFor(200 * SECOND);
+    assertThat(listPrimaryIds()).doesNotContain(0, cluster.findLeader().id);
+    List<WorkerSocket> sockets = listSockets();
+    Server successor = getFollower();
+    assertThat(listPrimaryIds()).contains(successor.id);
+
+    var _ = cluster.findLeader().getLog().transferLeadership(successor.id);
+    cluster.runFor(5 * SECOND);
+    assertThat(listPrimaryIds()).doesNotContain(0, successor.id);
+
+    cluster.runFor(130 * SECOND);
+    List<Integer> primaryIds = listPrimaryIds();
+    for (int second = 0; second < 130; second++) {
+      cluster.runFor(SECOND);
+      assertThat(listPrimaryIds()).isEqualTo(primaryIds).doesNotContain(successor.id);
+    }
+    assertThat(listSockets()).isEqualTo(sockets);
+  }
+
+  @Test
+  void leaderSharesTheWorkersWithTheOnlyOtherServer() {
+    startCluster(3, WORKER_COUNT);
+    requireAllLeases();
+    Server follower = getFollower();
+
+    follower.crashProcess(true);
+    cluster.runFor(130 * SECOND);
+
+    assertThat(listPrimaryIds())
+        .filteredOn(id -> id == cluster.findLeader().id)
+        .hasSizeBetween(WORKER_COUNT / 4, WORKER_COUNT * 3 / 4);
+    follower.start();
+  }
+
+  @Test
+  void workerDoesNotReturnAtOnceToTheSlowGatewayThatItLeftForTheLeader() {
+    startCluster(3, WORKER_COUNT);
+    int leaderId = cluster.findLeader().id;
+    Machine machine =
+        cluster.machines.stream()
+            .filter(other -> other.getAgent().listStandbyServerIds().contains(leaderId))
+            .findFirst()
+            .orElseThrow();
+    Runnable heal =
+        faults.degradeTraffic(
+            List.of(machine.hostId),
+            cluster.getFollowers().stream().map(server -> server.hostId).toList(),
+            0,
+            200 * MILLISECOND);
+
+    runJob(setCpu(Jobs.createSystemJob("everywhere"), 1));
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(machine.getAgent().getPrimaryServerId()).isEqualTo(leaderId);
+      cluster.runFor(100 * MILLISECOND);
+    }
+    heal.run();
+  }
+
+  private List<Integer> listPrimaryIds() {
+    return IntStream.range(0, WORKER_COUNT)
+        .mapToObj(index -> cluster.machines.get(index).getAgent().getPrimaryServerId())
+        .toList();
+  }
+
+  private List<WorkerSocket> listSockets() {
+    return cluster.machines.stream().flatMap(machine -> machine.sockets.stream()).toList();
+  }
+}
