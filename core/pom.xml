@@ -37,4 +37,30 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- The controller's tests again, with every round partitioned. -->
+          <execution>
+            <id>partitioned-rounds</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>dev/tiller/core/controller/**/*Test.java</include>
+              </includes>
+              <reportNameSuffix>partitioned</reportNameSuffix>
+              <systemPropertyVariables>
+                <tiller.test.partitionedRounds>true</tiller.test.partitionedRounds>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -45,6 +45,7 @@ final class LogChecker {
   private final List<Incident> incidents = new ArrayList<>();
   private final Map<StopReason, Integer> endCounts = new EnumMap<>(StopReason.class);
   private boolean damageInjected;
+  private int createdTaskCount;
 
   LogChecker(CommittedLog log, TaskChecker tasks) {
     this.log = log;
@@ -73,6 +74,11 @@ final class LogChecker {
 
   List<Incident> getIncidents(Incident.Kind kind) {
     return incidents.stream().filter(incident -> incident.getKind() == kind).toList();
+  }
+
+  /** Task ids have gaps, so the last id is no count. */
+  int getCreatedTaskCount() {
+    return createdTaskCount;
   }
 
   int getEndCount(StopReason reason) {
@@ -149,6 +155,7 @@ final class LogChecker {
       Slot oldSlot = slots.get(slot.getIndex());
       slots = slots.with(slot.getIndex(), slot);
       if (slot.getTask().getId() > before.getLastTaskId()) {
+        createdTaskCount++;
         if (completions.contains(new Completion(slot.getIndex(), slot.getTask().getRevision()))) {
           throw new Violation(
               "the completed slot=%d of job=%s runs again", slot.getIndex(), write.getName());

@@ -40,7 +40,7 @@ class PlanningTest extends DirectedTest {
     }
 
     assertThat(duplicateCount.get()).isPositive();
-    assertThat(cluster.getState().getLastTaskId()).isEqualTo(6);
+    assertThat(cluster.logChecker.getCreatedTaskCount()).isEqualTo(6);
   }
 
   /**
@@ -75,7 +75,7 @@ class PlanningTest extends DirectedTest {
     }
 
     cluster.runUntil("every job starts", SECOND / 2, () -> cluster.tasks.getStartCount() == 400);
-    assertThat(cluster.getState().getLastTaskId()).isEqualTo(400);
+    assertThat(cluster.logChecker.getCreatedTaskCount()).isEqualTo(400);
     assertThat(cluster.findLeader().getNode().getCounters().skippedEntries.sum()).isZero();
   }
 
@@ -145,7 +145,7 @@ class PlanningTest extends DirectedTest {
     changeLeader();
 
     cluster.runUntil("collection ends", 5 * SECOND, () -> cluster.getState().getJobCount() == 0);
-    assertThat(cluster.getState().getLastTaskId()).isEqualTo(1_000);
+    assertThat(cluster.logChecker.getCreatedTaskCount()).isEqualTo(1_000);
     assertThat(cluster.tasks.getStartCount()).isEqualTo(1_000);
   }
 

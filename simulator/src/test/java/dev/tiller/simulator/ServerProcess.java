@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -63,6 +64,16 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     node = new ServerNode(server.id, this, events.random.nextLong());
     inputs = new ServerInputs(events, server.id, node, threads.get(Component.GATEWAY));
     log = new ServerLog(cluster, server, this, options);
+  }
+
+  /** By the seed: no round is partitioned, every round, or those of three or more steps. */
+  @Override
+  public OptionalInt getMinPartitionedCost() {
+    return switch (Math.floorMod(cluster.options.seed(), 3)) {
+      case 0 -> OptionalInt.empty();
+      case 1 -> OptionalInt.of(0);
+      default -> OptionalInt.of(400);
+    };
   }
 
   void start() {

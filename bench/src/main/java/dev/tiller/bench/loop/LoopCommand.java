@@ -60,13 +60,18 @@ public final class LoopCommand implements Callable<Integer> {
       description = "Write Flight Recorder samples of the measured changes.")
   @Nullable Path recordingFile;
 
+  @Option(
+      names = "--serial",
+      description = "Take each of the leader's steps at its turn, on one thread.")
+  boolean isSerial;
+
   @Override
   public Integer call() throws IOException {
     checkArgument(warmUpCount >= 0, "--warm-up=%s is negative", warmUpCount);
     checkArgument(changeCount > 0, "--changes=%s is not positive", changeCount);
     checkArgument(changesPerRound > 0, "--changes-per-round=%s is not positive", changesPerRound);
     var workload = LoopWorkload.generateWorkload(scale, seed, warmUpCount + changeCount);
-    var run = new LoopRun(workload, changesPerRound, seed);
+    var run = new LoopRun(workload, changesPerRound, seed, isSerial);
     run.setUpCluster();
     run.sendChanges(workload.changes().subList(0, warmUpCount));
     ObjectNode result;

@@ -3,6 +3,8 @@ package dev.tiller.bench.loop;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tiller.core.controller.Controller;
+import dev.tiller.core.controller.partition.PartitionedRounds;
+import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.SealedEntry;
@@ -16,9 +18,11 @@ import dev.tiller.core.model.Plan;
 import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.collections.ListMapper;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -46,15 +50,19 @@ final class LoopLeader implements PlannerPool {
 
   final List<Runnable> continuations = new ArrayList<>();
 
+  final ControllerCounters counters = new ControllerCounters(_ -> {});
+
   private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final Controller controller;
   private long nowMs = 1_800_000_000_000L;
 
-  LoopLeader(long seed) {
+  /** With an empty {@code mapper}, no round is partitioned. */
+  LoopLeader(long seed, Optional<ListMapper> mapper) {
     proposed.deferHashes();
     proposed.setTime(getNowNanos(), nowMs);
-    controller =
-        new Controller(proposed, this, new SplittableRandom(seed), new ControllerCounters(_ -> {}));
+    controller = new Controller(proposed, this, new SplittableRandom(seed), counters);
+    mapper.ifPresent(
+        threads -> controller.partitionRounds(threads, PartitionedRounds.DEFAULT_MIN_COST));
     controller.recordHistory(0, Leases.DEFAULT_MAX_LEASE_MILLIS);
     controller.recordClusterInfo(
         SERVER_IDS.stream()
@@ -76,22 +84,30 @@ final class LoopLeader implements PlannerPool {
     continuations.clear();
     plans.forEach(controller::addPlan);
     plans.clear();
-    while (!workerBatches.isEmpty() && !proposed.isEntryFull()) {
-      decideCommand(new ForwardedCommand(workerBatches.remove(), null), acceptedSequence);
-    }
-    while (!commands.isEmpty() && !proposed.isEntryFull()) {
-      decideCommand(commands.remove(), acceptedSequence);
-    }
     boolean hasMoreWork = true;
     while (hasMoreWork && !proposed.isEntryFull()) {
-      hasMoreWork = controller.scheduleJobs();
+      while (!workerBatches.isEmpty() && controller.acceptsWorkerBatch()) {
+        submitCommand(new ForwardedCommand(workerBatches.remove(), null), acceptedSequence);
+      }
+      while (!commands.isEmpty() && controller.acceptsCommand()) {
+        submitCommand(commands.remove(), acceptedSequence);
+      }
+      hasMoreWork = controller.scheduleJobs() || !workerBatches.isEmpty() || !commands.isEmpty();
     }
     return proposed.sealDraft();
   }
 
-  private void decideCommand(ForwardedCommand forwarded, long acceptedSequence) {
-    CommandResult result =
-        controller.decideCommand(forwarded.command(), FOLLOWER_ID, acceptedSequence);
+  private void submitCommand(ForwardedCommand forwarded, long acceptedSequence) {
+    controller.submitCommand(
+        new SubmittedCommand(
+            forwarded.command(),
+            FOLLOWER_ID,
+            acceptedSequence,
+            () -> false,
+            (result, _) -> checkResult(forwarded, result)));
+  }
+
+  private void checkResult(ForwardedCommand forwarded, CommandResult result) {
     boolean isApplied = result.getCode() == CommandResult.Code.APPLIED;
     checkState(
         isApplied || result.getCode() == CommandResult.Code.UNCHANGED,

@@ -18,10 +18,12 @@ import dev.tiller.core.placement.search.EarlyPlans;
 import dev.tiller.core.planner.Effort;
 import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.jvm.CallerRunsListMapper;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +59,16 @@ final class LoopRun {
   private long logBytes;
   private long evaluationCount;
 
-  LoopRun(LoopWorkload workload, int changesPerRound, long seed) {
+  LoopRun(LoopWorkload workload, int changesPerRound, long seed, boolean isSerial) {
     this.workload = workload;
     this.changesPerRound = changesPerRound;
     var random = new SplittableRandom(seed);
-    leader = new LoopLeader(random.nextLong());
+    leader =
+        new LoopLeader(
+            random.nextLong(),
+            isSerial
+                ? Optional.empty()
+                : Optional.of(CallerRunsListMapper.createForProcessors("partition")));
     planner = new Planner(random.split(), Effort.UNLIMITED);
     earlyPlanner = new Planner(random.split(), Effort.QUICK);
   }
@@ -112,6 +119,8 @@ final class LoopRun {
     entryCount = 0;
     logBytes = 0;
     evaluationCount = 0;
+    leader.counters.partitionedSteps.reset();
+    leader.counters.repeatedSteps.reset();
     int earlierStartCount = workers.getStartCount();
     sendChanges(changes);
     var _ = applyEntries();
@@ -125,6 +134,8 @@ final class LoopRun {
         .put("entries", entryCount)
         .put("starts", workers.getStartCount() - earlierStartCount)
         .put("evaluations", evaluationCount)
+        .put("partitioned_steps", leader.counters.partitionedSteps.sum())
+        .put("repeated_steps", leader.counters.repeatedSteps.sum())
         .put("log_bytes_per_change", logBytes / count);
   }
 

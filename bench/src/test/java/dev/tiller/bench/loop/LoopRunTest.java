@@ -10,7 +10,7 @@ class LoopRunTest {
   private static final int CHANGE_COUNT = 1_000;
 
   private final LoopWorkload workload = LoopWorkload.generateWorkload(0.01, 1, CHANGE_COUNT);
-  private final LoopRun run = new LoopRun(workload, 20, 1);
+  private final LoopRun run = new LoopRun(workload, 20, 1, /* isSerial= */ false);
 
   @Test
   void measuresEveryStageAndConverges() {

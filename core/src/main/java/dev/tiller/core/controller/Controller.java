@@ -2,8 +2,8 @@ package dev.tiller.core.controller;
 
 import com.google.common.primitives.Ints;
 import dev.tiller.core.controller.commands.Admission;
-import dev.tiller.core.controller.commands.AuditPolicy;
 import dev.tiller.core.controller.commands.CommandConditions;
+import dev.tiller.core.controller.commands.CommandRecords;
 import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.controller.commands.JobCommands;
 import dev.tiller.core.controller.commands.KeyRetention;
@@ -16,6 +16,8 @@ import dev.tiller.core.controller.commands.TokenSweep;
 import dev.tiller.core.controller.commands.VolumeCommands;
 import dev.tiller.core.controller.commands.VolumeReports;
 import dev.tiller.core.controller.commands.WorkerCommands;
+import dev.tiller.core.controller.partition.PartitionedRounds;
+import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
@@ -37,6 +39,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
@@ -47,13 +50,14 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.placement.search.PlannerPool;
-import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.collections.ListMapper;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's policy for one term. Every method reads and writes the {@link ProposedState}; the
@@ -75,6 +79,7 @@ public final class Controller {
   private final KeyRetention keyRetention;
   private final TokenSweep tokenSweep;
   private final ReleaseRoller releases;
+  private @Nullable PartitionedRounds partitions;
 
   public Controller(
       ProposedState proposed,
@@ -104,7 +109,7 @@ public final class Controller {
             new TaskReports(
                 proposed,
                 queue,
-                work,
+                work::chargeJob,
                 scheduler.getTrackedJobs(),
                 placements.getFaultyWorkers(),
                 counters));
@@ -119,6 +124,55 @@ public final class Controller {
   /** Queues those of {@code jobNames} that seem to need something, ahead of the recovery scan. */
   public void queueUnsettledJobs(Iterable<String> jobNames) {
     jobNames.forEach(scheduler.getRecoveryScan()::queueIfUnsettled);
+  }
+
+  /**
+   * Runs the job steps of each round by partition, on the threads of {@code mapper}, if they are
+   * estimated to cost more than {@code minCost}. The decisions do not depend on those threads.
+   * Without this call each step runs at its turn.
+   */
+  public void partitionRounds(ListMapper mapper, int minCost) {
+    partitions =
+        new PartitionedRounds(
+            scheduler.getComponents(), keyRetention, this::decideSerially, mapper, minCost);
+    scheduler.setPartitions(partitions);
+  }
+
+  /**
+   * Decides the command now, or in a later {@link #scheduleJobs}. The caller must call that before
+   * it seals the open entry.
+   */
+  public void submitCommand(SubmittedCommand submitted) {
+    if (partitions == null) {
+      decideSerially(submitted);
+    } else {
+      partitions.addCommand(submitted);
+    }
+  }
+
+  /** Returns whether the current round has room for another user's command. */
+  public boolean acceptsCommand() {
+    return !proposed.isEntryFull() && (partitions == null || partitions.acceptsStep());
+  }
+
+  public boolean acceptsWorkerBatch() {
+    return !proposed.isEntryFull() && (partitions == null || partitions.acceptsReports());
+  }
+
+  /** Returns whether a command with {@code key} has been submitted, and awaits its decision. */
+  public boolean isUndecided(IdempotencyKey key) {
+    return partitions != null && partitions.isUndecided(key);
+  }
+
+  private void decideSerially(SubmittedCommand submitted) {
+    int startBytes = proposed.getEntryBytes();
+    CommandResult result =
+        decideCommand(
+            submitted.command(),
+            submitted.originId(),
+            submitted.acceptedSequence(),
+            submitted.isLate().getAsBoolean());
+    submitted.onDecided().accept(result, proposed.getEntryBytes() - startBytes);
   }
 
   /** Decides a command that is not late. */
@@ -159,8 +213,7 @@ public final class Controller {
           ? Results.LATE
           : decideGuarded(command);
     }
-    long commandHash =
-        command.hasRequestHash() ? command.getRequestHash() : Digests.hashRecord(0, command);
+    long commandHash = CommandRecords.hashCommand(command);
     IdempotencyRecord earlier =
         proposed.getState().findIdempotencyRecord(command.getIdempotencyKey());
     if (earlier != null) {
@@ -172,20 +225,7 @@ public final class Controller {
       return Results.LATE;
     }
     CommandResult result = decideGuarded(command);
-    // A refusal is recorded too: a delayed copy of the command must not succeed later.
-    Transaction.Builder transaction =
-        Transaction.newBuilder()
-            .addIdempotencyRecords(
-                keyRetention.protectRecord(
-                    Commands.getFlow(proposed.getState(), command).namespace(),
-                    IdempotencyRecord.newBuilder()
-                        .setKey(command.getIdempotencyKey())
-                        .setCommandHash(commandHash)
-                        .setResult(result)));
-    if (command.hasAudit() && result.getCode() == Code.APPLIED) {
-      transaction.setAudit(AuditPolicy.createWrite(proposed, command.getAudit(), result));
-    }
-    proposed.commitTransaction(transaction.build());
+    CommandRecords.writeRecords(proposed, keyRetention, command, commandHash, result);
     return result;
   }
 
@@ -208,17 +248,18 @@ public final class Controller {
 
   private CommandResult dispatchCommand(Command command) {
     return switch (command.getKindCase()) {
-      case PUT_JOB -> jobCommands.putJob(command.getPutJob());
-      case SCALE_JOB -> jobCommands.scaleJob(command.getScaleJob());
-      case STOP_JOB -> jobCommands.stopJob(command.getStopJob());
-      case REVERT_JOB -> jobCommands.revertJob(command.getRevertJob());
-      case PROMOTE_JOB -> jobCommands.promoteJob(command.getPromoteJob());
-      case REBALANCE_JOB -> jobCommands.rebalanceJob(command.getRebalanceJob());
+      case PUT_JOB,
+          SCALE_JOB,
+          STOP_JOB,
+          REVERT_JOB,
+          PROMOTE_JOB,
+          REBALANCE_JOB,
+          RESTART_JOB,
+          STOP_TASK,
+          DISPATCH_JOB ->
+          jobCommands.decideCommand(command);
       case DELETE_VOLUME -> volumeCommands.deleteVolume(command.getDeleteVolume());
       case ADOPT_VOLUME -> volumeCommands.adoptVolume(command.getAdoptVolume());
-      case RESTART_JOB -> jobCommands.restartJob(command.getRestartJob());
-      case STOP_TASK -> jobCommands.stopTask(command.getStopTask());
-      case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());
       case RELEASE -> ReleaseCommands.decideCommand(proposed, command);

@@ -1,5 +1,7 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.controller.partition.PartitionedRounds;
+import dev.tiller.core.controller.partition.SharedComponents;
 import dev.tiller.core.controller.queue.BulkWindow;
 import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.controller.queue.SharedJobQueue;
@@ -25,6 +27,7 @@ import dev.tiller.core.placement.reservation.PlacementStep;
 import dev.tiller.core.placement.search.PlannerPool;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the steps of the {@link WorkQueue} in rounds of bounded {@link Work}. Bulk work has further
@@ -117,6 +120,8 @@ final class WorkRounds {
   private final RecoveryScan recoveryScan;
   private final GuardedReconciler reconciler;
   private final List<BulkSource> bulkSources;
+  private final SharedComponents components;
+  private @Nullable PartitionedRounds partitions;
   private long bulkSequence;
   private int bulkBytes;
   // Of the current round.
@@ -155,6 +160,21 @@ final class WorkRounds {
                 bulkWindow,
                 heldJobs));
     this.placer = new Placer(proposed, queue, placements, reconciler, counters);
+    this.components =
+        new SharedComponents(
+            proposed,
+            steps,
+            work,
+            queue,
+            placements,
+            placer,
+            reconciler,
+            trackedJobs,
+            workerWatcher,
+            finishedJobs,
+            bulkWindow,
+            heldJobs,
+            counters);
     this.bulkSources =
         List.of(
             new BulkSource(
@@ -175,6 +195,14 @@ final class WorkRounds {
   /** Has every job reconciled once more. */
   void recoverQueue() {
     recoveryScan.restartScan();
+  }
+
+  SharedComponents getComponents() {
+    return components;
+  }
+
+  void setPartitions(PartitionedRounds newPartitions) {
+    partitions = newPartitions;
   }
 
   RecoveryScan getRecoveryScan() {
@@ -226,7 +254,8 @@ final class WorkRounds {
     bulkWork = 0;
     boolean worked = false;
     long startNanos = steps.getTotalStepNanos();
-    while (steps.getTotalStepNanos() - startNanos < MAX_ROUND_NANOS
+    BooleanSupplier hasTime = () -> steps.getTotalStepNanos() - startNanos < MAX_ROUND_NANOS;
+    while (hasTime.getAsBoolean()
         && proposed.getWork() - startWork - bulkWork < SMALL_WORK_PER_ROUND
         && !proposed.isEntryFull()) {
       handleNewWorkerChanges();
@@ -237,16 +266,30 @@ final class WorkRounds {
       }
       boolean acceptsBulk =
           bulkWork < BULK_WORK_PER_ROUND && bulkBytes < BULK_BYTES_PER_ENTRY && bulkWindow.isOpen();
-      var entry = proposed.isEntryFull() ? null : work.pollEntry(acceptsBulk);
-      if (entry == null && !placed) {
-        break;
-      } else if (entry != null) {
+      boolean acceptsStep =
+          !proposed.isEntryFull() && (partitions == null || partitions.acceptsStep());
+      var entry = acceptsStep ? work.pollEntry(acceptsBulk) : null;
+      if (entry != null) {
         bulkWork += runEntry(entry);
         worked |= !entry.getItem().item().isBulk();
+      } else if (runCollectedSteps(hasTime)) {
+        worked = true;
+      } else if (!placed) {
+        break;
       }
     }
+    worked |= runCollectedSteps(hasTime);
     recoveryScan.setLeaderBusy(proposed.getWork() - startWork - bulkWork >= SMALL_WORK_PER_ROUND);
     return worked || proposed.getWork() > startWork;
+  }
+
+  /** Returns whether there were any. */
+  private boolean runCollectedSteps(BooleanSupplier hasTime) {
+    if (partitions == null || !partitions.hasSteps()) {
+      return false;
+    }
+    partitions.runSteps(hasTime, this::handleNewWorkerChanges);
+    return true;
   }
 
   /** A step may change a worker, as a drain does, and the next may be a pass over its jobs. */
@@ -259,6 +302,9 @@ final class WorkRounds {
   /** Returns the step's work if it was bulk work, or else 0. */
   private long runEntry(FairQueue.Entry<WorkQueue.Queued> entry) {
     WorkQueue.Item item = entry.getItem().item();
+    if (partitions != null && partitions.offerItem(entry.getFlow(), item)) {
+      return 0;
+    }
     long startWork = proposed.getWork();
     long startCost = work.readOwnCost();
     int startBytes = proposed.getEntryBytes();

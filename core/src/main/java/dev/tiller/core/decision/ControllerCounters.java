@@ -17,6 +17,15 @@ public final class ControllerCounters {
   /** Evaluations that the plan which came with the job's change answered. */
   public final LongAdder earlyPlans = new LongAdder();
 
+  /** Steps that have run in a partition. */
+  public final LongAdder partitionedSteps = new LongAdder();
+
+  /** Steps of partitioned rounds that were left to the leader's thread. */
+  public final LongAdder repeatedSteps = new LongAdder();
+
+  /** Partitioned rounds whose join threw, so that all their steps were repeated. */
+  public final LongAdder failedJoins = new LongAdder();
+
   public final LongAdder lostTasks = new LongAdder();
   public final LongAdder expiredWorkers = new LongAdder();
 

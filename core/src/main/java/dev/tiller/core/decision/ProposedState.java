@@ -9,15 +9,18 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.apply.ForkedState;
 import dev.tiller.core.state.apply.PendingHashes;
+import dev.tiller.core.state.apply.SerialTransactionException;
 import dev.tiller.core.state.apply.TransactionApplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view: the state after everything that it has proposed, and the open entry. */
-public final class ProposedState {
+public sealed class ProposedState permits ProposedFork {
   /** The controller stops adding to an entry of this size. One decision may exceed it. */
   private static final int FULL_ENTRY_BYTES = 128 * 1024;
 
@@ -47,6 +50,7 @@ public final class ProposedState {
   private long decidedAtMillis;
   private String tokenName = "";
   private long surgeAfterChangeCount;
+  private boolean isForked;
 
   public ProposedState(ClusterState state, int serverId, long term) {
     this.state = state;
@@ -78,7 +82,10 @@ public final class ProposedState {
     return state.findWorker(workerId);
   }
 
-  /** Runs {@code action}, which changes the leader's memory that other jobs' steps also use. */
+  /**
+   * Runs {@code action}, which changes the leader's memory that other jobs' steps also use. A
+   * {@link ProposedFork} defers it until the join.
+   */
   public void runShared(Runnable action) {
     action.run();
   }
@@ -151,11 +158,13 @@ public final class ProposedState {
 
   /** Accounts for reads. Transactions are accounted for when they are committed. */
   public void addWork(long amount) {
+    requireUnforked();
     work += amount;
   }
 
   /** Runs {@code action} if the current decision is rolled back, after any later such action. */
   public void addUndoAction(Runnable action) {
+    requireUnforked();
     undoActions.add(action);
   }
 
@@ -166,6 +175,7 @@ public final class ProposedState {
 
   /** Applies {@code transaction} and adds it to the open entry. If that throws, nothing changes. */
   public void commitTransaction(Transaction transaction) {
+    requireUnforked();
     baseDigest = getBaseDigest();
     int hashCount = hashes.size();
     try {
@@ -178,6 +188,10 @@ public final class ProposedState {
       throw exception;
     }
     transactions.add(transaction);
+    countTransaction(transaction);
+  }
+
+  final void countTransaction(Transaction transaction) {
     entryBytes += transaction.getSerializedSize();
     work += Work.estimateWrite(transaction);
   }
@@ -223,12 +237,63 @@ public final class ProposedState {
 
   public void rollBack(Savepoint savepoint) {
     state = savepoint.state();
-    entryBytes = savepoint.entryBytes();
     hashes.truncate(savepoint.hashCount());
     transactions.subList(savepoint.transactionCount(), transactions.size()).clear();
+    undoDecisions(savepoint);
+  }
+
+  /** Rolls back everything but the transactions. */
+  final void undoDecisions(Savepoint savepoint) {
+    entryBytes = savepoint.entryBytes();
     while (undoActions.size() > savepoint.undoCount()) {
       undoActions.removeLast().run();
     }
+  }
+
+  /**
+   * Passes a forked state to {@code decide}, which returns it joined, and adds the joined
+   * transactions to the open entry. Meanwhile any thread may read this object, and a write throws.
+   * If {@code decide} throws, nothing changes.
+   *
+   * @param decide must give its second argument to {@link ForkedState#join}
+   */
+  public void decideInForks(BiFunction<ForkedState, PendingHashes, ForkedState.Joined> decide) {
+    PendingHashes joinedHashes = defersHashes ? hashes : new PendingHashes();
+    ForkedState.Joined joined;
+    isForked = true;
+    try {
+      joined = decide.apply(new ForkedState(state, sequence), joinedHashes);
+    } finally {
+      isForked = false;
+    }
+    baseDigest = getBaseDigest();
+    state = defersHashes ? joined.state() : joined.state().addToDigest(joinedHashes.computeSum());
+    for (Transaction transaction : joined.transactions()) {
+      transactions.add(transaction);
+      entryBytes += transaction.getSerializedSize();
+    }
+  }
+
+  /** A fork's step that reaches its parent through a shared object is repeated serially. */
+  private void requireUnforked() {
+    if (isForked) {
+      throw new SerialTransactionException();
+    }
+  }
+
+  /** Takes the sequence and the time of {@code parent}, and restarts the counters at 0. */
+  final void inheritContext(ProposedState parent) {
+    sequence = parent.sequence;
+    nowNanos = parent.nowNanos;
+    wallMillis = parent.wallMillis;
+    tokenName = "";
+    entryBytes = 0;
+    work = 0;
+    undoActions.clear();
+  }
+
+  final int getUndoCount() {
+    return undoActions.size();
   }
 
   /** Returns the open entry, and opens the next. */

@@ -52,4 +52,27 @@ public final class Quotas {
             + " %d%s, which includes tasks that are still stopping")
         .formatted(resource, name, quota, unit, oldUsage, unit, usage, unit);
   }
+
+  /**
+   * Returns whether the namespace of {@code jobName} stays within its quota if {@code factor} forks
+   * of {@code base} each raise its usage as much as {@code fork} has.
+   */
+  public static boolean hasRoom(ClusterState base, ClusterState fork, String jobName, int factor) {
+    String name = Namespaces.getNamespace(jobName);
+    Namespace namespace = base.getNamespaces().findNamespace(name);
+    if (namespace == null || !(namespace.hasQuotaCpuMillis() || namespace.hasQuotaMemoryMib())) {
+      return true;
+    }
+    int workerCount = Math.max(1, base.getWorkers().size());
+    NamespaceUsage old = base.getNamespaces().getUsage(name);
+    NamespaceUsage usage = fork.getNamespaces().getUsage(name);
+    long oldCpu = old.getTotalCpuMillis(workerCount);
+    long oldMemory = old.getTotalMemoryMib(workerCount);
+    return (!namespace.hasQuotaCpuMillis()
+            || usage.getTotalCpuMillis(workerCount) - oldCpu
+                <= Math.max(0, namespace.getQuotaCpuMillis() - oldCpu) / factor)
+        && (!namespace.hasQuotaMemoryMib()
+            || usage.getTotalMemoryMib(workerCount) - oldMemory
+                <= Math.max(0, namespace.getQuotaMemoryMib() - oldMemory) / factor);
+  }
 }

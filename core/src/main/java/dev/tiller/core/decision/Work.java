@@ -48,7 +48,11 @@ public final class Work {
    * difference within one entry has a meaning.
    */
   public static long readCost(ProposedState proposed) {
-    return proposed.getWork() + proposed.getEntryBytes() / LOG_BYTES_PER_UNIT;
+    return proposed.getWork() + estimateLogCost(proposed.getEntryBytes());
+  }
+
+  public static int estimateLogCost(int byteCount) {
+    return byteCount / LOG_BYTES_PER_UNIT;
   }
 
   static int estimateWrite(Transaction transaction) {

@@ -107,7 +107,7 @@ public final class Reconciler {
   }
 
   /** Takes one pass over the job, and queues it again if that was not enough. */
-  void reconcileJob(String name) {
+  public void reconcileJob(String name) {
     JobState job = proposed.getState().findJob(name);
     if (job == null) {
       forgetJob(name);
@@ -135,7 +135,7 @@ public final class Reconciler {
   }
 
   /** Implements {@link Placer.Client#fillSlots}. */
-  @Nullable WorkerRequest fillSlots(String name, List<Integer> workerIds) {
+  public @Nullable WorkerRequest fillSlots(String name, List<Integer> workerIds) {
     JobState job = proposed.getState().findJob(name);
     JobGoal goal = job == null ? null : JobGoal.of(job);
     if (goal == null

@@ -190,6 +190,15 @@ final class CapacityOfferDispatcher {
     return offers.containsWorker(worker.id()) && findFirstFit(worker, rank) != null;
   }
 
+  /**
+   * Returns false only if {@link #hasPendingOffer} would. It changes nothing, and requires {@link
+   * #pollChanges}.
+   */
+  boolean mayHavePendingOffer(int workerId, long rank) {
+    return blockedJobs.hasJobBefore(rank)
+        && (classifier.isAwaitingMatch(workerId) || offers.containsWorker(workerId));
+  }
+
   /** The worker must be pending. */
   private @Nullable WaitingJob findFirstFit(WorkerState worker, long beforeRank) {
     long afterRank = offers.getDeclinedRank(worker.id());

@@ -84,28 +84,39 @@ public final class FaultyWorkers {
     }
   }
 
+  /** The task of {@code slot} has ended, which made it {@code ended}. */
+  public void recordEnd(JobState job, Slot slot, Slot ended) {
+    Task task = slot.getTask();
+    if (isFailure(job, slot, ended)) {
+      if (task.getId() > succeededTaskIds.get(task.getWorkerId())) {
+        suspectIds.add(task.getWorkerId());
+      }
+    } else if (isEnd(job, slot, ended) && ended.getLastEnd().getReason() == StopReason.COMPLETED) {
+      recordSuccess(job, slot);
+    }
+  }
+
+  private static boolean isEnd(JobState job, Slot slot, Slot ended) {
+    return job.isVisible() && ended.getLastEnd().getTaskId() == slot.getTask().getId();
+  }
+
+  private static boolean isFailure(JobState job, Slot slot, Slot ended) {
+    return isEnd(job, slot, ended)
+        && TaskEnds.isFailure(ended.getLastEnd().getReason(), job.getSpec().getType());
+  }
+
   /**
-   * The task of {@code slot} has ended, which made it {@code ended}. Returns that, without the
-   * failures on faulty workers in its count.
+   * Returns {@code ended} without the failures on faulty workers in its count. It only reads, so a
+   * partition may call it.
    */
-  public Slot recordEnd(JobState job, Slot slot, Slot ended) {
+  public Slot excuseFailures(JobState job, Slot slot, Slot ended) {
+    if (!isFailure(job, slot, ended)
+        || job.getSpec().getType() == JobType.SYSTEM
+        || TaskEnds.isAtMostOnce(job)) {
+      return ended;
+    }
     Task task = slot.getTask();
     TaskEnd end = ended.getLastEnd();
-    if (!job.isVisible() || end.getTaskId() != task.getId()) {
-      return ended;
-    }
-    if (!TaskEnds.isFailure(end.getReason(), job.getSpec().getType())) {
-      if (end.getReason() == StopReason.COMPLETED) {
-        recordSuccess(job, slot);
-      }
-      return ended;
-    }
-    if (task.getId() > succeededTaskIds.get(task.getWorkerId())) {
-      suspectIds.add(task.getWorkerId());
-    }
-    if (job.getSpec().getType() == JobType.SYSTEM || TaskEnds.isAtMostOnce(job)) {
-      return ended;
-    }
     Slot.Builder excused = ended.toBuilder();
     TaskEnd previous = slot.getLastEnd();
     if (previous.getWorkerId() != task.getWorkerId()

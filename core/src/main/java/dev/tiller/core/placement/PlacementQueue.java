@@ -48,7 +48,7 @@ public final class PlacementQueue implements PlacementRequests {
   private final WorkerClassifier classifier;
   private final FaultyWorkers faultyWorkers;
   private final EarlyPlans earlyPlans;
-  private final MoveSearches moveSearches;
+  final MoveSearches moveSearches;
 
   public PlacementQueue(
       ProposedState proposed,
@@ -89,6 +89,13 @@ public final class PlacementQueue implements PlacementRequests {
 
   public FaultyWorkers getFaultyWorkers() {
     return faultyWorkers;
+  }
+
+  /**
+   * Returns whether the job is a running system job, whose steps claim capacity on every worker.
+   */
+  public boolean isSystemJob(String jobName) {
+    return waitingJobs.isSystemJob(jobName);
   }
 
   public int getPlanningJobCount() {

@@ -23,6 +23,7 @@ import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -156,24 +157,70 @@ public final class Placer {
     List<Integer> workerIds = plan.getWorkerIdsList().subList(queued.appliedCount, endIndex);
     workerIds.forEach(workerId -> holdVacatedWorker(workerId, job));
     client.runGuarded(
-        job.name,
-        () -> {
-          int placedCount = offerWorkers(job, workerIds);
-          if (!Searches.isAwaited(job, plan)) {
-            return;
-          }
-          if (placedCount < workerIds.size() && !job.isSystemJob) {
-            counters.placementConflicts.add(workerIds.size() - placedCount);
-            recordConflicts(job, workerIds, placedCount);
-          }
-          if (isLast) {
-            finishPlan(job, plan);
-          }
-        });
+        job.name, () -> finishUnit(queued, workerIds, offerWorkers(job, workerIds), isLast));
     if (!isLast) {
       queued.appliedCount = endIndex;
       work.addItem(job.name, queued);
     }
+  }
+
+  private void finishUnit(
+      QueuedPlan queued, List<Integer> workerIds, int placedCount, boolean isLast) {
+    WaitingJob job = queued.job;
+    if (!Searches.isAwaited(job, queued.plan)) {
+      return;
+    }
+    if (placedCount < workerIds.size() && !job.isSystemJob) {
+      counters.placementConflicts.add(workerIds.size() - placedCount);
+      recordConflicts(job, workerIds, placedCount);
+    }
+    if (isLast) {
+      finishPlan(job, queued.plan);
+    }
+  }
+
+  /** Returns whether the plan is small, places all that it was asked to, and has not begun. */
+  public static boolean isPartitionable(QueuedPlan queued) {
+    int workerCount = queued.plan.getWorkerIdsCount();
+    return !queued.isBulk()
+        && !queued.job.isSystemJob
+        && !queued.plan.hasShortage()
+        && queued.appliedCount == 0
+        && workerCount > 0
+        && workerCount <= QueuedPlan.PLACEMENTS_PER_UNIT;
+  }
+
+  /**
+   * Adds the plan's workers to {@code requestedIds}, which has those of the round's earlier plans.
+   * Returns whether the plan has all of them to itself, so that a partition may check it.
+   */
+  public boolean grantWorkers(QueuedPlan queued, IntSet requestedIds) {
+    if (!Searches.isAwaited(queued.job, queued.plan)) {
+      return false;
+    }
+    int priority = Ranks.getPriority(queued.job.rank);
+    boolean isGranted = true;
+    for (int index = 0; index < queued.plan.getWorkerIdsCount(); index++) {
+      int workerId = queued.plan.getWorkerIds(index);
+      isGranted &= !requestedIds.contains(workerId);
+      isGranted &= !vacatedWorkers.hasJobAbove(workerId, priority);
+    }
+    requestedIds.addAll(queued.plan.getWorkerIdsList());
+    return isGranted;
+  }
+
+  /** Returns whether one step may check all of the plan. It only reads. */
+  public boolean isOneUnit(QueuedPlan queued) {
+    List<Integer> workerIds = queued.plan.getWorkerIdsList();
+    return findUnitEnd(queued.job, workerIds, 0) == workerIds.size();
+  }
+
+  /** Records that a partition has checked the plan. {@code remaining} are the slots that wait. */
+  public void finishGrantedPlan(
+      QueuedPlan queued, int placedCount, @Nullable WorkerRequest remaining) {
+    List<Integer> workerIds = queued.plan.getWorkerIdsList();
+    recordPlacements(queued.job, workerIds, placedCount, remaining);
+    finishUnit(queued, workerIds, placedCount, /* isLast= */ true);
   }
 
   /** Returns the end of the placements from {@code startIndex} that one step may check. */
@@ -194,11 +241,16 @@ public final class Placer {
     long lastTaskId = proposed.getState().getLastTaskId();
     WorkerRequest remaining = client.fillSlots(job.name, workerIds);
     int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
+    recordPlacements(job, workerIds, placedCount, remaining);
+    return placedCount;
+  }
+
+  private void recordPlacements(
+      WaitingJob job, List<Integer> workerIds, int placedCount, @Nullable WorkerRequest remaining) {
     if (remaining != null && placedCount > 0) {
       job.recordPlacements(proposed.getSequence(), workerIds);
     }
     waitingJobs.updateRequest(job.name, remaining);
-    return placedCount;
   }
 
   /**

@@ -127,6 +127,24 @@ public final class StateBudget {
             .formatted(name, addedBytes, namespaceBytes, budgetBytes);
   }
 
+  /**
+   * Returns whether no limit of the budget can refuse or shorten anything if {@code factor} forks
+   * of {@code base} each grow as much as {@code fork} has.
+   */
+  public static boolean hasRoom(ClusterState base, ClusterState fork, int factor) {
+    long budgetBytes = base.clusterInfo.getStateBudgetBytes();
+    long baseBytes = getChargeBytes(base);
+    long addedBytes = factor * (getChargeBytes(fork) - baseBytes);
+    if (budgetBytes == 0 || addedBytes <= 0) {
+      return true;
+    }
+    // The strictest case: one namespace holds everything, and the growth is that of slots.
+    long chargeBytes = baseBytes + addedBytes;
+    return addedBytes <= getSlotGrowthAllowance(base)
+        && (!base.namespaces.hasSeveralNamespaces()
+            || BudgetShares.isWithinShare(chargeBytes, addedBytes, budgetBytes - chargeBytes));
+  }
+
   /** Returns the size at which a generation of idempotency records must end, whatever its age. */
   public static long getMaxGenerationBytes(ClusterState state) {
     long budgetBytes = state.clusterInfo.getStateBudgetBytes();

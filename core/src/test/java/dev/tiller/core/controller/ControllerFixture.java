@@ -2,6 +2,8 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.decision.ControllerCounters;
@@ -35,6 +37,7 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.state.scrub.Scrubber;
 import java.util.ArrayList;
@@ -56,6 +59,11 @@ public final class ControllerFixture {
   List<Integer> plannerIds = List.of(LOCAL_PLANNER_ID);
   List<Attestation> attestations = List.of();
   boolean isMatcherStalled;
+
+  /** Whether the next term partitions every round. The build runs the tests with both values. */
+  boolean isPartitioned = Boolean.getBoolean("tiller.test.partitionedRounds");
+
+  ListMapper mapper = ListMapper.SEQUENTIAL;
 
   /** How long each step seems to take. It moves no other clock. */
   long stepNanos;
@@ -157,6 +165,9 @@ public final class ControllerFixture {
           }
         };
     controller = new Controller(proposed, pool, new Random(term), counters, listener);
+    if (isPartitioned) {
+      controller.partitionRounds(mapper, /* minCost= */ 0);
+    }
     pool.setPlanReceiver(controller::addPlan);
     controller.recordClusterInfo(MEMBERS, featureLevel);
   }
@@ -175,9 +186,22 @@ public final class ControllerFixture {
   }
 
   public CommandResult decideCommand(Command.Builder command) {
-    CommandResult result = controller.decideCommand(command.build(), 1, applied.getSequence());
+    Supplier<CommandResult> result = submitCommand(command);
     runUntilSettled();
-    return result;
+    return result.get();
+  }
+
+  /** Returns the result, which is there once enough rounds have run. */
+  Supplier<CommandResult> submitCommand(Command.Builder command) {
+    List<CommandResult> results = new ArrayList<>();
+    controller.submitCommand(
+        new SubmittedCommand(
+            command.build(),
+            1,
+            applied.getSequence(),
+            () -> false,
+            (result, _) -> results.add(result)));
+    return () -> Iterables.getOnlyElement(results);
   }
 
   public CommandResult putJob(JobSpec.Builder spec) {

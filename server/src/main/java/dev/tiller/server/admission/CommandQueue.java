@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class CommandQueue {
   }
 
   private final Supplier<ClusterState> stateSupplier;
+  private final Predicate<IdempotencyKey> isUndecided;
   private final ShareMeters meters;
   private final Consumer<Flow> onReady;
   private final FairQueue<Node> ready;
@@ -85,10 +87,15 @@ public final class CommandQueue {
 
   /**
    * @param stateSupplier returns the proposed state's state
+   * @param isUndecided accepts the key of each polled command that awaits its decision
    * @param onReady gets the flow of each command that becomes ready
    */
   public CommandQueue(
-      Supplier<ClusterState> stateSupplier, ShareMeters meters, Consumer<Flow> onReady) {
+      Supplier<ClusterState> stateSupplier,
+      Predicate<IdempotencyKey> isUndecided,
+      ShareMeters meters,
+      Consumer<Flow> onReady) {
+    this.isUndecided = isUndecided;
     this.onReady = onReady;
     this.stateSupplier = stateSupplier;
     this.meters = meters;
@@ -147,7 +154,7 @@ public final class CommandQueue {
     }
   }
 
-  /** Returns the next command of {@code flow}, which the caller must decide at once. */
+  /** Returns the next command of {@code flow}, which the caller must submit at once. */
   public @Nullable QueuedCommand pollCommand(Flow flow) {
     if (!copies.isEmpty()) {
       return copies.remove().queued;
@@ -156,8 +163,7 @@ public final class CommandQueue {
       Node node = entry.getItem();
       if (node.queued.isAbandoned(nowNanos)) {
         removeNode(node);
-      } else if (!node.hasExpired
-          && CommandConditions.awaitsPredecessor(stateSupplier.get(), node.getCommand())) {
+      } else if (!node.hasExpired && awaitsPredecessor(node.getCommand())) {
         deferNode(node);
       } else {
         removeNode(node);
@@ -179,6 +185,12 @@ public final class CommandQueue {
    */
   public @Nullable QueuedCommand pollRefusal() {
     return refusedById.isEmpty() ? null : refusedById.pollFirstEntry().getValue();
+  }
+
+  private boolean awaitsPredecessor(Command command) {
+    return CommandConditions.awaitsPredecessor(stateSupplier.get(), command)
+        && !isUndecided.test(command.getPredecessorKey())
+        && !isUndecided.test(command.getIdempotencyKey());
   }
 
   private void takeCopies(Command command) {

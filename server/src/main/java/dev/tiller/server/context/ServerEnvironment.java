@@ -1,5 +1,6 @@
 package dev.tiller.server.context;
 
+import dev.tiller.core.controller.partition.PartitionedRounds;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.state.apply.ParallelApplier;
 import dev.tiller.core.state.collections.ListMapper;
@@ -8,6 +9,7 @@ import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 
 /** The clocks, threads and network on which a {@link ServerNode} runs. Thread-safe. */
@@ -155,6 +157,16 @@ public interface ServerEnvironment {
   /** Returns the number of job writes from which this server applies in partitions. */
   default int getMinParallelWriteCount() {
     return ParallelApplier.MIN_WRITE_COUNT;
+  }
+
+  /**
+   * Returns the estimated cost from which a leader's round is partitioned. It is empty without
+   * further threads, because partitions add work.
+   */
+  default OptionalInt getMinPartitionedCost() {
+    return getPartitionMapper().equals(ListMapper.SEQUENTIAL)
+        ? OptionalInt.empty()
+        : OptionalInt.of(PartitionedRounds.DEFAULT_MIN_COST);
   }
 
   /** Ends the server, which cannot continue. */

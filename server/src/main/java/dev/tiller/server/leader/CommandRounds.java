@@ -3,6 +3,8 @@ package dev.tiller.server.leader;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.controller.Controller;
+import dev.tiller.core.controller.partition.PartitionedRounds;
+import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
@@ -22,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -36,7 +39,7 @@ final class CommandRounds {
 
   private static final int COST_PER_BACKLOG_TURN = WorkQueue.COST_PER_TURN / 10;
 
-  private static final int LARGE_COMMAND_BYTES = 16 << 10;
+  private static final int LARGE_COMMAND_BYTES = PartitionedRounds.LARGE_COMMAND_BYTES;
 
   /**
    * Beyond this, a flow that has a large command in flight waits for its commit. The log is first
@@ -95,22 +98,23 @@ final class CommandRounds {
     @Override
     public void run() {
       boolean hasBacklog = work.countSmallSteps(flow) > BACKLOG_STEP_COUNT;
-      long costLimit =
-          Work.readCost(proposed) + (hasBacklog ? COST_PER_BACKLOG_TURN : WorkQueue.COST_PER_TURN);
-      while (isReady() && Work.readCost(proposed) < costLimit && !proposed.isEntryFull()) {
+      long costLimit = readCost() + (hasBacklog ? COST_PER_BACKLOG_TURN : WorkQueue.COST_PER_TURN);
+      while (isReady() && readCost() < costLimit && controller.acceptsCommand()) {
         QueuedCommand queued = userCommands.pollCommand(flow);
         if (queued == null) {
           break;
         }
-        int startBytes = proposed.getEntryBytes();
-        decideCommand(queued);
-        recordBytes(flow, proposed.getEntryBytes() - startBytes);
+        submitCommand(queued, byteCount -> recordBytes(flow, byteCount));
       }
       if (userCommands.hasReadyCommand(flow)) {
         work.addTask(flow, this);
       } else {
         queuedFlows.remove(flow);
       }
+    }
+
+    private long readCost() {
+      return Work.readCost(proposed) + work.getReservedCost();
     }
 
     @Override
@@ -182,7 +186,8 @@ final class CommandRounds {
     this.lateness = lateness;
     this.work = controller.getWorkQueue();
     this.onDecided = onDecided;
-    this.userCommands = new CommandQueue(proposed::getState, meters, this::queueTurn);
+    this.userCommands =
+        new CommandQueue(proposed::getState, controller::isUndecided, meters, this::queueTurn);
   }
 
   void addCommand(QueuedCommand queued) {
@@ -293,45 +298,55 @@ final class CommandRounds {
     }
     releaseLargeWrites(oldestSequence, isAppliedByFollowers);
     long workLimit = proposed.getWork() + URGENT_WORK_PER_ROUND;
-    while (proposed.getWork() < workLimit && !proposed.isEntryFull()) {
+    while (proposed.getWork() < workLimit && controller.acceptsWorkerBatch()) {
       QueuedCommand queued = urgentCommands.pollCommand(proposed.getNowNanos());
       if (queued == null) {
         break;
       }
-      decideCommand(queued);
+      submitCommand(queued, _ -> {});
     }
     userCommands.advanceTime(proposed.getNowNanos());
     boolean moreWork = controller.scheduleJobs();
-    answerRefusals();
+    moreWork |= answerRefusals();
     return moreWork || !urgentCommands.isEmpty();
   }
 
-  /** OVERLOADED means "no effect", so a command whose earlier copy was decided gets that result. */
-  private void answerRefusals() {
+  /**
+   * OVERLOADED means "no effect", so a command whose earlier copy has had its turn gets that
+   * result. Returns whether there was such a command.
+   */
+  private boolean answerRefusals() {
+    boolean hasSubmitted = false;
     for (var queued = userCommands.pollRefusal();
         queued != null;
         queued = userCommands.pollRefusal()) {
       var key = queued.message().getCommand().getIdempotencyKey();
-      if (proposed.getState().findIdempotencyRecord(key) == null) {
+      if (proposed.getState().findIdempotencyRecord(key) == null && !controller.isUndecided(key)) {
         onDecided.accept(queued, OVERLOADED);
       } else {
-        decideCommand(queued);
+        submitCommand(queued, _ -> {});
+        hasSubmitted = true;
       }
     }
+    return hasSubmitted;
   }
 
-  private void decideCommand(QueuedCommand queued) {
+  /** {@code onWritten} gets the bytes that the decision adds to the entry. */
+  private void submitCommand(QueuedCommand queued, IntConsumer onWritten) {
     ForwardedCommand message = queued.message();
-    CommandResult result =
-        controller.decideCommand(
+    controller.submitCommand(
+        new SubmittedCommand(
             message.getCommand(),
             queued.originId(),
             message.getAcceptedSequence(),
-            lateness.isLate(message, proposed.getNowNanos()));
-    if (message.hasEarlyPlan() && result.getCode() == CommandResult.Code.APPLIED) {
-      controller.addEarlyPlan(queued.originId(), message.getEarlyPlan());
-    }
-    Hop.DECIDED.recordCommand(message.getCommand());
-    onDecided.accept(queued, result);
+            () -> lateness.isLate(message, proposed.getNowNanos()),
+            (result, byteCount) -> {
+              if (message.hasEarlyPlan() && result.getCode() == CommandResult.Code.APPLIED) {
+                controller.addEarlyPlan(queued.originId(), message.getEarlyPlan());
+              }
+              Hop.DECIDED.recordCommand(message.getCommand());
+              onWritten.accept(byteCount);
+              onDecided.accept(queued, result);
+            }));
   }
 }

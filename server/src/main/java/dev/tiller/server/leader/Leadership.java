@@ -99,6 +99,11 @@ public final class Leadership {
             context.counters().controller,
             new StepTimer(context.environment()));
     controller.limitBulkOrders(MAX_BULK_ORDER_COUNT);
+    context
+        .environment()
+        .getMinPartitionedCost()
+        .ifPresent(minCost ->
+            controller.partitionRounds(context.environment().getPartitionMapper(), minCost));
     recordHistory();
     // No decision may see a state below FeatureLevels.MIN_WRITTEN.
     if (FeatureLevels.getLevel(applied) < FeatureLevels.MIN_WRITTEN) {

@@ -305,6 +305,18 @@ public final class ServerMetrics implements AutoCloseable {
         "Evaluations that the leader answered with a plan that came with the job change",
         controller.earlyPlans);
     registerCounter(
+        "partitioned.steps",
+        "Steps that the leader ran in a job partition",
+        controller.partitionedSteps);
+    registerCounter(
+        "repeated.steps",
+        "Steps of partitioned rounds that needed shared state, and ran serially",
+        controller.repeatedSteps);
+    registerCounter(
+        "failed.joins",
+        "Partitioned rounds that were rolled back and repeated serially",
+        controller.failedJoins);
+    registerCounter(
         "lost.tasks", "Tasks recorded as lost because their lease ran out", controller.lostTasks);
     registerCounter("expired.workers", "Workers recorded as down", controller.expiredWorkers);
   }

@@ -34,6 +34,14 @@ public final class AuditPolicy {
   /** Returns the write that records {@code request}, whose command was applied. */
   public static AuditWrite createWrite(
       ProposedState proposed, AuditRecord request, CommandResult result) {
+    return createChunkWrite(proposed).toBuilder()
+        .addRecords(createRecord(proposed, request, result))
+        .build();
+  }
+
+  /** Returns the record alone. Its writer must also commit {@link #createChunkWrite} soon. */
+  static AuditRecord createRecord(
+      ProposedState proposed, AuditRecord request, CommandResult result) {
     AuditRecord.Builder record =
         request.toBuilder()
             .setRecordedAtMs(proposed.getWallMillis())
@@ -44,7 +52,13 @@ public final class AuditPolicy {
     ClusterState state = proposed.getState();
     Namespace namespace = state.getNamespaces().findNamespace(request.getNamespace());
     record.setNamespaceCreationId(namespace == null ? 0 : namespace.getCreationId());
-    AuditWrite.Builder write = AuditWrite.newBuilder().addRecords(record);
+    return record.build();
+  }
+
+  /** Returns the write that seals the open records and drops old ones, as far as that is due. */
+  static AuditWrite createChunkWrite(ProposedState proposed) {
+    ClusterState state = proposed.getState();
+    AuditWrite.Builder write = AuditWrite.newBuilder();
     AuditLog log = state.getAuditLog();
     if (log.openBytes() >= CHUNK_BYTES) {
       AuditChunk.Builder chunk =

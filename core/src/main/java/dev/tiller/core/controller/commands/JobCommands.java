@@ -13,6 +13,7 @@ import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.jobs.versions.AutomaticReverts;
 import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.jobs.versions.TypeChanges;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Content;
@@ -57,6 +58,24 @@ public final class JobCommands {
   public JobCommands(ProposedState proposed, JobQueue queue) {
     this.proposed = proposed;
     this.queue = queue;
+  }
+
+  /** Throws {@link IllegalArgumentException} for a kind of command that another class decides. */
+  public CommandResult decideCommand(Command command) {
+    return switch (command.getKindCase()) {
+      case PUT_JOB -> putJob(command.getPutJob());
+      case SCALE_JOB -> scaleJob(command.getScaleJob());
+      case STOP_JOB -> stopJob(command.getStopJob());
+      case REVERT_JOB -> revertJob(command.getRevertJob());
+      case PROMOTE_JOB -> promoteJob(command.getPromoteJob());
+      case REBALANCE_JOB -> rebalanceJob(command.getRebalanceJob());
+      case RESTART_JOB -> restartJob(command.getRestartJob());
+      case STOP_TASK -> stopTask(command.getStopTask());
+      case DISPATCH_JOB -> dispatchJob(command.getDispatchJob());
+      default ->
+          throw new IllegalArgumentException(
+              "kind=%s is no job command".formatted(command.getKindCase()));
+    };
   }
 
   public CommandResult putJob(PutJob command) {

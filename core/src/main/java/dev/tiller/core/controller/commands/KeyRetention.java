@@ -78,8 +78,11 @@ public final class KeyRetention {
     return upgradeSequence != 0 && upgradeSequence >= state.getPreviousGeneration().firstSequence();
   }
 
-  /** Protects {@code record} if its namespace has an allowance left in this period. */
-  public IdempotencyRecord protectRecord(String namespace, IdempotencyRecord.Builder record) {
+  /**
+   * Charges a record of {@code byteCount} to the allowance that its namespace has in this period.
+   * Returns the record's {@code keep_until_ms}, which is 0 if no allowance is left.
+   */
+  public long reserveProtection(String namespace, long byteCount) {
     ClusterState state = proposed.getState();
     if (hasElapsed(periodStartNanos, RETENTION_MILLIS)) {
       periodStartNanos = proposed.getNowNanos();
@@ -90,11 +93,16 @@ public final class KeyRetention {
         getLargeGenerationBytes(state)
             / PROTECTED_DIVISOR
             / (state.getNamespaces().getRecordCount() + 2);
-    if (protectedBytesByNamespace.count(namespace) < allowanceBytes) {
-      protectedBytesByNamespace.add(namespace, (int) StateBudget.chargeIdempotencyRecord(record));
-      record.setKeepUntilMs(proposed.getWallMillis() + Leases.addMaxSlew(RETENTION_MILLIS));
+    if (protectedBytesByNamespace.count(namespace) >= allowanceBytes) {
+      return 0;
     }
-    return record.build();
+    protectedBytesByNamespace.add(namespace, (int) byteCount);
+    return proposed.getWallMillis() + Leases.addMaxSlew(RETENTION_MILLIS);
+  }
+
+  /** Reverses a successful {@link #reserveProtection} whose record was not written. */
+  public void releaseProtection(String namespace, long byteCount) {
+    protectedBytesByNamespace.remove(namespace, (int) byteCount);
   }
 
   /** Call it when decisions were discarded, which may have included copies. */

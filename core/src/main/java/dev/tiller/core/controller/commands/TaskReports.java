@@ -3,7 +3,6 @@ package dev.tiller.core.controller.commands;
 import com.google.common.collect.Comparators;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
-import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.TaskEnds;
@@ -33,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 
 /** Records workers' reports of their tasks, with one write for each job. */
 public final class TaskReports {
@@ -51,7 +51,7 @@ public final class TaskReports {
 
   private final ProposedState proposed;
   private final JobQueue queue;
-  private final WorkQueue work;
+  private final ObjLongConsumer<JobState> chargeJob;
   private final TrackedJobs trackedJobs;
   private final FaultyWorkers faultyWorkers;
   private final ControllerCounters counters;
@@ -62,19 +62,19 @@ public final class TaskReports {
   public TaskReports(
       ProposedState proposed,
       JobQueue queue,
-      WorkQueue work,
+      ObjLongConsumer<JobState> chargeJob,
       TrackedJobs trackedJobs,
       FaultyWorkers faultyWorkers,
       ControllerCounters counters) {
     this.counters = counters;
     this.proposed = proposed;
     this.queue = queue;
-    this.work = work;
+    this.chargeJob = chargeJob;
     this.trackedJobs = trackedJobs;
     this.faultyWorkers = faultyWorkers;
   }
 
-  void recordReports(List<WorkerReports> batch) {
+  public void recordReports(List<WorkerReports> batch) {
     allowedTextBytes = StateBudget.getSlotGrowthAllowance(proposed.getState());
     ReportPrefetcher.loadRecords(proposed.getState(), batch);
     // A separate transaction gives each of these starts its event and its latency sample.
@@ -132,7 +132,10 @@ public final class TaskReports {
           continue;
         }
         JobChanges changes = changesByJob.computeIfAbsent(job.name(), _ -> new JobChanges(job));
-        Slot slot = changes.slots.getOrDefault(assigned.slot().getIndex(), assigned.slot());
+        // In a partition, the worker's copy of the slot lacks the round's earlier writes.
+        int index = assigned.slot().getIndex();
+        Slot stored = Objects.requireNonNullElse(job.slots().get(index), assigned.slot());
+        Slot slot = changes.slots.getOrDefault(index, stored);
         Task task = Slots.findTask(slot, report.getTaskId());
         if (task != null
             && task.getWorkerId() == worker.id()
@@ -166,7 +169,7 @@ public final class TaskReports {
     proposed.commitTransaction(transaction);
     long cost = Work.readCost(proposed) - startCost;
     for (JobWrite write : transaction.getJobWritesList()) {
-      work.chargeJob(
+      chargeJob.accept(
           Objects.requireNonNull(changesByJob.get(write.getName())).job,
           cost * write.getSerializedSize() / transaction.getSerializedSize());
     }
@@ -202,7 +205,9 @@ public final class TaskReports {
                 .setVolume(ended.getVolume().toBuilder().clearCreationPending())
                 .build();
       }
-      changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(changes.job, slot, ended));
+      Slot unexcused = ended;
+      proposed.runShared(() -> faultyWorkers.recordEnd(changes.job, slot, unexcused));
+      changes.slots.put(slot.getIndex(), faultyWorkers.excuseFailures(changes.job, slot, ended));
     } else if (report.getPreparing()) {
       if (task.getId() == slot.getTask().getId()
           && !Slots.isStarted(task)
@@ -239,7 +244,7 @@ public final class TaskReports {
         TaskEnds.recordUnhealthyReport(
             changes.job, task, updated, worker != null && worker.isExiting());
       } else if (!task.getHealthy()) {
-        faultyWorkers.recordHealthy(changes.job, slot);
+        proposed.runShared(() -> faultyWorkers.recordHealthy(changes.job, slot));
         if (!Slots.isStopping(task)) {
           updated.clearUnhealthyStopAtMs();
         }

@@ -66,6 +66,22 @@ public final class SharedJobQueue implements JobQueue {
     return sizesByLane.count(lane);
   }
 
+  boolean isLarge(String jobName) {
+    return largeJobNames.contains(jobName);
+  }
+
+  boolean hasTimer(String jobName) {
+    return timers.findDueNanos(jobName) != null || restartTimers.findDueNanos(jobName) != null;
+  }
+
+  boolean hasWatchers(String jobName) {
+    return watchersByJob.containsKey(jobName);
+  }
+
+  boolean isWatcher(String jobName) {
+    return watchedNamesByWatcher.containsKey(jobName);
+  }
+
   public boolean isDirty(String jobName) {
     return positionsByJob.containsKey(jobName);
   }

@@ -10,6 +10,8 @@ public enum StepKind {
   RECONCILIATION,
   /** A plan, freed capacity or a preemption. The subject is the job, if there is one. */
   PLACEMENT,
+  /** The concurrent steps of all job partitions in one round, and their join. */
+  PARTITIONS,
   /** The search for the jobs that changed workers concern. */
   WORKER_CHANGES,
   /** The next changes of the release that is the subject, and the outcomes of earlier ones. */

@@ -9,6 +9,7 @@ import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class WorkQueue {
   private final FairQueue<Queued> queue;
   private final Multiset<Flow> smallStepFlows = HashMultiset.create();
   private long transferredCost;
+  private long reservedCost;
 
   public WorkQueue(ProposedState proposed, ShareMeters meters) {
     this.proposed = proposed;
@@ -122,6 +124,25 @@ public final class WorkQueue {
     chargeFlow(findFlow(jobName), Resource.SCHEDULING, cost);
   }
 
+  /** Charges in advance for a step that runs later, so that other flows get their turns. */
+  public void reserveCost(Flow flow, long cost) {
+    reservedCost += cost;
+    queue.chargeFlow(flow, cost);
+  }
+
+  /** Returns the sum of all {@link #reserveCost} calls. */
+  public long getReservedCost() {
+    return reservedCost;
+  }
+
+  /** Charges for steps that have run, and for which {@code prepaidCost} was reserved. */
+  public void settleCost(Flow flow, Resource resource, long prepaidCost, long cost) {
+    if (cost > prepaidCost) {
+      queue.chargeFlow(flow, cost - prepaidCost);
+    }
+    meters.getMeter(resource, flow).usedNanos.add(cost * Work.NANOS_PER_UNIT);
+  }
+
   public void chargeJob(JobState job, long cost) {
     chargeFlow(getFlow(job), Resource.SCHEDULING, cost);
   }
@@ -139,17 +160,20 @@ public final class WorkQueue {
 
   private void chargeFlow(Flow flow, Resource resource, long cost) {
     if (cost > 0) {
-      queue.chargeFlow(flow, cost);
-      meters.getMeter(resource, flow).usedNanos.add(cost * Work.NANOS_PER_UNIT);
+      settleCost(flow, resource, 0, cost);
     }
   }
 
   public Flow findFlow(String jobName) {
-    JobState job = proposed.getState().findJob(jobName);
+    return findFlow(proposed.getState(), jobName);
+  }
+
+  public static Flow findFlow(ClusterState state, String jobName) {
+    JobState job = state.findJob(jobName);
     return job == null ? new Flow(Namespaces.getNamespace(jobName), "") : getFlow(job);
   }
 
-  private static Flow getFlow(JobState job) {
+  public static Flow getFlow(JobState job) {
     return new Flow(Namespaces.getNamespace(job.name()), job.getTokenName());
   }
 }

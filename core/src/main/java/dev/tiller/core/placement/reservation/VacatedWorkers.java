@@ -46,10 +46,12 @@ public final class VacatedWorkers {
    * Returns the job that has last vacated {@code workerId}, if it has more than {@code priority}.
    */
   public @Nullable String pollJobAbove(int workerId, int priority) {
+    return hasJobAbove(workerId, priority) ? jobNamesByWorker.remove(workerId) : null;
+  }
+
+  public boolean hasJobAbove(int workerId, int priority) {
     String jobName = jobNamesByWorker.get(workerId);
     JobState job = jobName == null ? null : proposed.getState().findVisibleJob(jobName);
-    return job != null && job.getSpec().getPriority() > priority
-        ? jobNamesByWorker.remove(workerId)
-        : null;
+    return job != null && job.getSpec().getPriority() > priority;
   }
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +36,17 @@ public final class MoveSearches {
     this.onAnswered = onAnswered;
   }
 
+  public boolean hasSearch(String jobName, long key) {
+    Search search = searchesByJob.get(jobName);
+    return search != null && search.key() == key;
+  }
+
+  /** Changes nothing if the job {@link #hasSearch}. */
   public @Nullable Moves findMoves(JobState job, long key) {
-    Search search = searchesByJob.get(job.name());
-    if (search == null || search.key() != key) {
-      forgetMoves(job.name());
-      search = startSearch(job, key);
-      searchesByJob.put(job.name(), search);
+    if (!hasSearch(job.name(), key)) {
+      startSearch(job.name(), key, createEvaluation(proposed, job));
     }
-    return search.moves();
+    return Objects.requireNonNull(searchesByJob.get(job.name())).moves();
   }
 
   public void forgetMoves(String jobName) {
@@ -52,18 +56,29 @@ public final class MoveSearches {
     }
   }
 
-  private Search startSearch(JobState job, long key) {
+  /** Returns null if the job has no moves, which needs no planner. */
+  public static Evaluation.@Nullable Builder createEvaluation(
+      ProposedState proposed, JobState job) {
     JobSpec spec = job.getSpec();
     if (spec.getType() == JobType.SYSTEM || Volumes.hasSlotVolume(spec)) {
-      return new Search(key, 0, Moves.NONE);
+      return null;
     }
-    String jobName = job.name();
     long rank = Ranks.createRank(spec.getPriority(), false, Ranks.NOT_WAITING);
     Evaluation.Builder evaluation =
-        WaitingJob.createEvaluation(proposed, jobName, spec, rank).setKind(Evaluation.Kind.MOVES);
-    if (evaluation.hasOccupancy()
-        && areAllApart(evaluation.getOccupancy().getLastingWorkerIdsList(), spec)) {
-      return new Search(key, 0, Moves.NONE);
+        WaitingJob.createEvaluation(proposed, job.name(), spec, rank)
+            .setKind(Evaluation.Kind.MOVES);
+    return evaluation.hasOccupancy()
+            && areAllApart(proposed, evaluation.getOccupancy().getLastingWorkerIdsList(), spec)
+        ? null
+        : evaluation;
+  }
+
+  /** Replaces the job's search. {@code evaluation} is the result of {@link #createEvaluation}. */
+  public void startSearch(String jobName, long key, Evaluation.@Nullable Builder evaluation) {
+    forgetMoves(jobName);
+    if (evaluation == null) {
+      searchesByJob.put(jobName, new Search(key, 0, Moves.NONE));
+      return;
     }
     long evaluationId =
         dispatcher.dispatchEvaluation(
@@ -76,11 +91,12 @@ public final class MoveSearches {
                       key, 0, new Moves(plan.getMisplacedTaskIdsList(), plan.getWorkerIdsList())));
               onAnswered.accept(jobName);
             });
-    return new Search(key, evaluationId, null);
+    searchesByJob.put(jobName, new Search(key, evaluationId, null));
   }
 
   /** Returns whether no two tasks share a value of the spread attribute, or else a worker. */
-  private boolean areAllApart(List<Integer> workerIds, JobSpec spec) {
+  private static boolean areAllApart(
+      ProposedState proposed, List<Integer> workerIds, JobSpec spec) {
     String spread = spec.getPlacement().getSpread();
     Set<@Nullable Object> groups = new HashSet<>();
     for (int workerId : workerIds) {

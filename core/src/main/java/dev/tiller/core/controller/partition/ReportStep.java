@@ -1,0 +1,88 @@
+package dev.tiller.core.controller.partition;
+
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobPartitions;
+import dev.tiller.core.state.WorkerState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Workers' reports: those of a round as they arrive, or one partition's part of those. */
+final class ReportStep extends JobStep {
+  static final int COST_PER_REPORT = 80;
+
+  final List<WorkerReports> batch = new ArrayList<>();
+  private final Consumer<SubmittedCommand> decideSerially;
+  private int reportCount;
+
+  ReportStep(Consumer<SubmittedCommand> decideSerially) {
+    super(Phase.REPORTS, "", null, 0);
+    this.decideSerially = decideSerially;
+  }
+
+  void addReports(WorkerReports reports) {
+    batch.add(reports);
+    reportCount += reports.getReportsCount();
+  }
+
+  int getReportCount() {
+    return reportCount;
+  }
+
+  /** Returns a step for each partition, or null where it has none. Unknown tasks are left out. */
+  @Nullable ReportStep[] splitByPartition(ClusterState state) {
+    @Nullable ReportStep[] parts = new ReportStep[JobPartitions.COUNT];
+    for (WorkerReports reports : batch) {
+      WorkerState worker = state.findWorker(reports.getSession().getWorkerId());
+      for (int index = 0; worker != null && index < reports.getReportsCount(); index++) {
+        TaskReport report = reports.getReports(index);
+        AssignedSlot assigned = worker.findSlotOfTask(report.getTaskId());
+        if (assigned == null) {
+          continue;
+        }
+        int partition = JobPartitions.getIndex(assigned.jobName());
+        ReportStep part = parts[partition];
+        if (part == null) {
+          part = new ReportStep(decideSerially);
+          parts[partition] = part;
+        }
+        part.addReports(
+            reports.getReportsCount() == 1
+                ? reports
+                : WorkerReports.newBuilder()
+                    .setSession(reports.getSession())
+                    .addReports(report)
+                    .build());
+      }
+    }
+    return parts;
+  }
+
+  /** A report may let a rollout replace another task. */
+  @Override
+  int estimateTaskCount() {
+    return reportCount;
+  }
+
+  @Override
+  void runInPartition(Partition partition) {
+    partition.taskReports.recordReports(batch);
+  }
+
+  @Override
+  void runSerially(SharedComponents shared) {
+    Command command =
+        Command.newBuilder().setWorkerBatch(WorkerBatch.newBuilder().addAllReports(batch)).build();
+    ProposedState proposed = shared.proposed();
+    decideSerially.accept(
+        new SubmittedCommand(
+            command, proposed.getServerId(), proposed.getSequence(), () -> false, (_, _) -> {}));
+  }
+}
