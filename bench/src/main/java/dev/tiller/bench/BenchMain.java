@@ -140,6 +140,11 @@ public final class BenchMain {
     }
     if (outputOptions.timeline) {
       report.printTimeline(output);
+      result
+          .path("cpu_us_per_change")
+          .properties()
+          .forEach(process ->
+              output.printf("CPU us per change of %s: %s%n", process.getKey(), process.getValue()));
     }
     printObjects(output, "failover: ", result.get("failovers"));
     printObjects(output, "slow start: ", result.get("slowest_starts"));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.bench.scenario.Condition;
+import dev.tiller.bench.scenario.JobMix;
 import dev.tiller.bench.scenario.Scenario;
 import dev.tiller.bench.scenario.Variant;
 import dev.tiller.bench.trace.Trace;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -72,6 +74,12 @@ final class ScenarioOptions {
           "The changes per second at which `throughput` saturated; `overload` must reach 90%% of it.")
   int sustainedChangesPerSecond;
 
+  @Option(
+      names = "--jobs",
+      paramLabel = "MIX",
+      description = "Run with these jobs: ${COMPLETION-CANDIDATES}. Default: the scenario's.")
+  @Nullable JobMix jobs;
+
   Trace generateTrace() {
     return scenario.generateTrace(
         scale,
@@ -83,7 +91,8 @@ final class ScenarioOptions {
             rate,
             waveSeconds,
             weight,
-            sustainedChangesPerSecond));
+            sustainedChangesPerSecond,
+            jobs));
   }
 
   private static Set<Condition> parseConditions(String name) {

@@ -97,6 +97,32 @@ class BenchMainTest {
         .allMatch(millis -> millis >= 1);
   }
 
+  /** Both faults end long before a lease does. */
+  @Test
+  void faultsOfAllDisksDelayWrites() throws IOException {
+    String faults =
+        """
+        {"at_ms":1000,"phase":"measure","op":"fault","kind":"stall_disk","target":"servers","duration_ms":1500}
+        {"at_ms":5000,"phase":"measure","op":"fault","kind":"slow_sync","target":"servers","duration_ms":2000}
+        """;
+
+    JsonNode result = replayTrace(SETUP + faults + createLoad(70));
+
+    assertThat(result.get("writes_during_stall").asInt()).isZero();
+    assertThat(result.at("/cpu_us_per_change/server-1/total").asInt()).isPositive();
+    List<JsonNode> records =
+        Files.readAllLines(getRecordsFile()).stream().map(TraceJson.MAPPER::readTree).toList();
+    JsonNode slowSync = records.getLast();
+    long marginUs = 900_000;
+    assertThat(records)
+        .filteredOn(record ->
+            record.has("version")
+                && record.get("send_us").asLong() > slowSync.get("start_us").asLong() + marginUs / 2
+                && record.get("send_us").asLong() < slowSync.get("end_us").asLong() - marginUs)
+        .allMatch(
+            change -> change.get("ack_us").asLong() - change.get("send_us").asLong() >= 800_000);
+  }
+
   @Test
   void runningClusterIsDrivenWithSeparateFleets() throws IOException {
     int basePort = FreePorts.findBasePort(6);

@@ -4,6 +4,7 @@ import dev.tiller.protocol.clock.KernelClocks;
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.log.driver.ReplicatedLog;
+import dev.tiller.server.log.storage.Disk;
 import dev.tiller.server.log.storage.DiskHook;
 import dev.tiller.server.log.storage.LocalDisk;
 import java.nio.file.Path;
@@ -36,6 +37,11 @@ public interface ServerHooks {
 
   default DiskHook getDiskHook() {
     return DiskHook.NONE;
+  }
+
+  /** Returns the disk that the log uses. */
+  default Disk wrapDisk(Disk disk) {
+    return disk;
   }
 
   /** Returns the volatile directory whose loss tells the log that the machine has rebooted. */

@@ -152,7 +152,7 @@ public final class TillerServer implements AutoCloseable {
             new RaftLogOptions(
                 IncarnationFile.readIdentity(config),
                 Peers.toMembership(config.members(), _ -> 0),
-                disk,
+                hooks.wrapDisk(disk),
                 hooks.getDiskHook(),
                 DataDirectory.DEFAULT_SEGMENT_BYTES,
                 CompactionPolicy.DEFAULT,

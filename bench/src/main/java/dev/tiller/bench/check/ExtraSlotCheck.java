@@ -68,9 +68,9 @@ final class ExtraSlotCheck {
             expectation.tasks.stream()
                 .anyMatch(task ->
                     task.startUs <= timeUs
-                        && task.stopUs >= timeUs - StopCauses.REACTION_US
                         && (!current.keepsTasksOf(expectation.job)
-                            || stopCauses.wasDraining(task.worker, timeUs))));
+                            || stopCauses.wasDraining(task.worker, timeUs))
+                        && stopCauses.mayAppearRunning(task, timeUs)));
   }
 
   private long countSilentSlots(MatchedJob job, TraceJob current, long timeUs) {

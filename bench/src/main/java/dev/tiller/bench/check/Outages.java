@@ -5,12 +5,16 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
+import dev.tiller.core.model.Leases;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** Derives from the faults when the cluster had no quorum. */
 public final class Outages {
+  private static final long MAX_EXTENSION_US =
+      (Leases.DEFAULT_MAX_LEASE_MILLIS - Leases.DEFAULT_LEASE_MILLIS) * 1_000L;
+
   private Outages() {}
 
   /** Returns when half or more of the voters were certainly dead, paused or cut off. */
@@ -24,6 +28,29 @@ public final class Outages {
 
   /** Returns when half or more of the voters had a fault or had not yet recovered from one. */
   public static RangeSet<Long> findPossible(History history) {
+    RangeSet<Long> outages = findPossibleFromSingleFaults(history);
+    history.faults.stream()
+        .filter(FaultRecord::affectsAllServers)
+        .forEach(fault -> outages.add(Range.closedOpen(fault.startUs, fault.recoveredUs)));
+    return outages;
+  }
+
+  /**
+   * Returns when the servers may have been unable to extend leases. While only their disks are
+   * faulty their processes answer, which must suffice for almost {@code max_lease}.
+   */
+  static RangeSet<Long> findLeaseOutages(History history) {
+    RangeSet<Long> outages = findPossibleFromSingleFaults(history);
+    for (FaultRecord fault : history.faults) {
+      long limitUs = fault.startUs + MAX_EXTENSION_US;
+      if (fault.affectsAllServers() && fault.recoveredUs > limitUs) {
+        outages.add(Range.closedOpen(limitUs, fault.recoveredUs));
+      }
+    }
+    return outages;
+  }
+
+  private static RangeSet<Long> findPossibleFromSingleFaults(History history) {
     return findOutages(
         history,
         history.faults.stream().filter(fault -> fault.event.kind().impairsServer()).toList(),

@@ -24,10 +24,12 @@ final class StopCauses {
 
   private final History history;
   private final RangeSet<Long> outages;
+  private final RangeSet<Long> leaseOutages;
 
   StopCauses(History history) {
     this.history = history;
     outages = Outages.findPossible(history);
+    leaseOutages = Outages.findLeaseOutages(history);
   }
 
   /** For how long after a fault its workers may be unusable: a killed one's tasks keep a lease. */
@@ -52,10 +54,20 @@ final class StopCauses {
    * Goes back from the task's stop by {@code deliveryUs} in which its worker could reach a quorum.
    */
   long findEarliestOrderUs(TaskRecord task, long deliveryUs) {
-    long orderUs = task.stopUs - deliveryUs;
+    return findEarliestSendUs(task.worker, task.stopUs, deliveryUs);
+  }
+
+  /** Whether the servers may not have known at {@code timeUs} that the task had stopped. */
+  boolean mayAppearRunning(TaskRecord task, long timeUs) {
+    return task.stopUs >= timeUs - REACTION_US
+        || task.stopUs >= findEarliestSendUs(task.worker, timeUs, REACTION_US);
+  }
+
+  private long findEarliestSendUs(WorkerRecord worker, long receivedUs, long deliveryUs) {
+    long orderUs = receivedUs - deliveryUs;
     for (Range<Long> gap :
-        findUnreachable(task.worker)
-            .subRangeSet(Range.lessThan(task.stopUs))
+        findUnreachable(worker, outages)
+            .subRangeSet(Range.lessThan(receivedUs))
             .asDescendingSetOfRanges()) {
       if (gap.upperEndpoint() > orderUs) {
         orderUs -= gap.upperEndpoint() - gap.lowerEndpoint();
@@ -79,7 +91,8 @@ final class StopCauses {
   private boolean isLeaseAtRisk(WorkerRecord worker, long timeUs, TraceJob job) {
     long leaseUs = job.resolveLeaseMs() * 1_000L;
     long unreachableUs =
-        Outages.measureUs(findUnreachable(worker), timeUs - leaseUs - REACTION_US, timeUs);
+        Outages.measureUs(
+            findUnreachable(worker, leaseOutages), timeUs - leaseUs - REACTION_US, timeUs);
     return unreachableUs >= leaseUs - Math.min(MAX_LEASE_MARGIN_US, leaseUs * 3 / 10);
   }
 
@@ -109,8 +122,8 @@ final class StopCauses {
                 && fault.coversTime(timeUs, REACTION_US));
   }
 
-  private RangeSet<Long> findUnreachable(WorkerRecord worker) {
-    RangeSet<Long> unreachable = TreeRangeSet.create(outages);
+  private RangeSet<Long> findUnreachable(WorkerRecord worker, RangeSet<Long> serverOutages) {
+    RangeSet<Long> unreachable = TreeRangeSet.create(serverOutages);
     for (FaultRecord fault : history.faults) {
       if (fault.workers.get(worker.index()) && fault.event.kind().disablesNode()) {
         unreachable.add(Range.closedOpen(fault.startUs, fault.endUs));

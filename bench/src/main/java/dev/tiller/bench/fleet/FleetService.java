@@ -30,6 +30,9 @@ public final class FleetService implements ControlServer.Handler {
   /** A saturated thread delays the grants of all its workers, as no real worker would. */
   private static final int WORKERS_PER_THREAD = 500;
 
+  /** The tasks of a realistic change take the workers up to 1 ms of CPU time. */
+  private static final int REQUESTS_PER_SECOND_PER_THREAD = 300;
+
   private record Session(SimulatedFleet fleet, EventBuffer events, int serverCount) {}
 
   private final CertificateAuthority authority;
@@ -87,7 +90,9 @@ public final class FleetService implements ControlServer.Handler {
             name -> authority.issueCredentials(new Identity.Worker(name), List.of()),
             events,
             Math.clamp(
-                reset.getWorkerCount() / WORKERS_PER_THREAD,
+                Math.max(
+                    reset.getWorkerCount() / WORKERS_PER_THREAD,
+                    reset.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_THREAD),
                 1,
                 Runtime.getRuntime().availableProcessors()),
             reset.getUseStandby());

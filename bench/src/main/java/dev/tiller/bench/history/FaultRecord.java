@@ -1,5 +1,6 @@
 package dev.tiller.bench.history;
 
+import dev.tiller.bench.trace.FaultTarget;
 import dev.tiller.bench.trace.TraceEvent.Fault;
 import java.util.BitSet;
 import java.util.Map;
@@ -47,6 +48,10 @@ public final class FaultRecord {
     this.serverId = serverId;
     this.workers = workers;
     this.startUs = startUs;
+  }
+
+  public boolean affectsAllServers() {
+    return event.target().getScope() == FaultTarget.Scope.SERVERS;
   }
 
   public String describeFault() {

@@ -107,12 +107,12 @@ final class FaultScheduler implements AutoCloseable {
   }
 
   /** Looks up the leader once, so that simultaneous faults do not wait for an election. */
-  void startFaults(List<Trace.Line> lines) {
+  void startFaults(List<Trace.Line> lines) throws InterruptedException {
     boolean needsLeader =
         lines.stream()
             .anyMatch(
                 line -> ((Fault) line.event()).target().getScope() == FaultTarget.Scope.SERVER);
-    int leaderId = needsLeader ? observer.readStatus().map(ClusterStatus::leaderId).orElse(0) : 0;
+    int leaderId = needsLeader ? findLeaderId() : 0;
     for (Trace.Line line : lines) {
       var fault = (Fault) line.event();
       if (fault.kind() == FaultKind.TRANSFER_LEADER) {
@@ -120,6 +120,8 @@ final class FaultScheduler implements AutoCloseable {
         startStep(() -> transferLeader(recordFault(line, serverId), leaderId));
       } else if (!requiresLocalServers(fault)) {
         startStep(() -> workerFaults.runFault(recordFault(line, 0)));
+      } else if (fault.target().getScope() == FaultTarget.Scope.SERVERS) {
+        startStep(() -> requireNonNull(serverFaults).runClusterFault(recordFault(line, 0)));
       } else if (fault.target().getScope() != FaultTarget.Scope.SERVER) {
         startStep(() -> injectOnce(line, 0, listUnfaultedServerIds()));
       } else if (fault.kind().impairsServer()) {
@@ -129,6 +131,14 @@ final class FaultScheduler implements AutoCloseable {
         startStep(() -> injectOnce(line, serverId, List.of(serverId)));
       }
     }
+  }
+
+  /** While all disks are faulty, the cluster's status comes late or has no leader. */
+  private int findLeaderId() throws InterruptedException {
+    return history.faults.stream()
+            .anyMatch(fault -> fault.affectsAllServers() && fault.endUs == History.NEVER)
+        ? requireNonNull(serverFaults).probeLeaderId(listUnfaultedServerIds())
+        : observer.readStatus().map(ClusterStatus::leaderId).orElse(0);
   }
 
   private synchronized void startServerFault(Trace.Line line, Fault fault, int leaderId) {

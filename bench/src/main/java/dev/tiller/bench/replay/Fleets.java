@@ -55,12 +55,13 @@ final class Fleets implements AutoCloseable {
     this.clock = clock;
   }
 
-  void start(List<Member> servers, int workerCount, boolean useStandby)
+  void start(List<Member> servers, int workerCount, int requestsPerSecond, boolean useStandby)
       throws IOException, InterruptedException {
     resetFleets(
         ResetFleet.newBuilder()
             .addAllServers(servers)
             .setWorkerCount(Math.ceilDiv(workerCount, links.size()))
+            .setRequestsPerSecond(requestsPerSecond / links.size())
             .setUseStandby(useStandby)
             .build());
     Concurrently.forEach(links, FleetLink::sampleClock);

@@ -11,6 +11,7 @@ import dev.tiller.bench.control.wire.ReadStatus;
 import dev.tiller.bench.control.wire.SetFault;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.server.BenchServerMain;
+import dev.tiller.bench.server.ClusterFaults;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.FaultTarget;
 import dev.tiller.cli.dev.JavaCommand;
@@ -30,6 +31,7 @@ final class LocalServers {
 
   private final ClusterFiles files;
   private final ChildProcesses processes;
+  private final ClusterFaults clusterFaults;
   private final ControlClient control;
   private final List<String> jvmFlags;
   private final long linkDelayNanos;
@@ -41,13 +43,19 @@ final class LocalServers {
       ControlClient control,
       List<String> jvmFlags,
       long linkDelayNanos,
-      UnaryOperator<String> qualifyJobName) {
+      UnaryOperator<String> qualifyJobName)
+      throws IOException {
+    clusterFaults = new ClusterFaults(processes.getVolatileDirectory());
     this.qualifyJobName = qualifyJobName;
     this.linkDelayNanos = linkDelayNanos;
     this.files = files;
     this.processes = processes;
     this.control = control;
     this.jvmFlags = jvmFlags;
+  }
+
+  ClusterFaults getClusterFaults() {
+    return clusterFaults;
   }
 
   void startServer(int serverId) throws IOException {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,6 +29,16 @@ final class ProcessMonitor {
     latestSamples.forEach(
         (watched, sample) -> totals.merge(watched.name(), sample, ProcessSample::plus));
     return totals;
+  }
+
+  void sampleThreads(ThreadMonitor threads) {
+    List<Watched> processes;
+    synchronized (this) {
+      processes = List.copyOf(latestSamples.keySet());
+    }
+    processes.stream()
+        .filter(watched -> watched.process().isAlive())
+        .forEach(watched -> threads.sampleThreads(watched.name(), watched.process().pid()));
   }
 
   private static ProcessSample readSample(ProcessHandle process, ProcessSample latest) {

@@ -30,8 +30,11 @@ import org.slf4j.LoggerFactory;
 final class Replayer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Replayer.class);
   private static final int DEFAULT_MAX_IN_FLIGHT = 4_096;
-  private static final int REQUESTS_PER_SECOND_PER_CLIENT = 8_000;
-  private static final int MAX_CLIENT_COUNT = 6;
+
+  /** A client has one thread, and a realistic job takes it about 200 µs. */
+  private static final int REQUESTS_PER_SECOND_PER_CLIENT = 3_000;
+
+  private static final int MAX_CLIENT_COUNT = 8;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -62,12 +65,14 @@ final class Replayer implements AutoCloseable {
     fleets = testbed.fleets();
     measureLines = trace.selectPhase(Phase.MEASURE);
     measurements.traceUs = measureLines.isEmpty() ? 0 : getOffsetUs(measureLines.getLast());
-    long perSecond = measureLines.size() * 1_000_000L / Math.max(1_000_000, measurements.traceUs);
     int maxInFlight = trace.getConfiguration().maxInFlight();
     var mainSender =
         new RequestSender(
             testbed.createSenderConfig(JobHistory.NO_CONDITION),
-            Math.clamp(1 + perSecond / REQUESTS_PER_SECOND_PER_CLIENT, 1, MAX_CLIENT_COUNT),
+            Math.clamp(
+                1 + trace.computeEventsPerSecond() / REQUESTS_PER_SECOND_PER_CLIENT,
+                1,
+                MAX_CLIENT_COUNT),
             maxInFlight == 0 ? DEFAULT_MAX_IN_FLIGHT : maxInFlight,
             serialChanges,
             clock);
@@ -166,6 +171,7 @@ final class Replayer implements AutoCloseable {
   }
 
   private void runMeasure(RunSampler sampler) throws IOException, InterruptedException {
+    sampler.sampleIdleThreads();
     long originUs = clock.readMicros() + 300_000;
     faults.scheduleFaults(measureLines, originUs);
     clock.sleepUntil(originUs);
@@ -208,6 +214,7 @@ final class Replayer implements AutoCloseable {
       Concurrently.awaitResult(action);
     }
     sender.awaitResponses();
+    sampler.finishLoad(clock.readMicros() - originUs);
     faults.awaitFaults();
     awaitSettled(true);
     measurements.elapsedUs = clock.readMicros() - originUs;

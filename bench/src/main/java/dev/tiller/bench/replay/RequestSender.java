@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.report.ClientCounts;
 import dev.tiller.bench.trace.TraceEvent;
@@ -27,6 +28,8 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -48,12 +51,16 @@ final class RequestSender implements AutoCloseable {
       CompletableFuture.delayedExecutor(50, MILLISECONDS);
 
   /** The sender gives up if no request at all completes for this long. */
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
 
   /** A change that the client gave up could be repeated neither under its key nor in its order. */
   private static final Duration ORDERED_TIMEOUT = Duration.ofHours(1);
 
   private final List<TillerClient> clients;
+
+  /** For each client, where its requests are built and serialized, in order. */
+  private final List<ExecutorService> encoders;
+
   private final RunClock clock;
   private final boolean serial;
   private final int maxInFlight;
@@ -76,6 +83,15 @@ final class RequestSender implements AutoCloseable {
                 () -> new TillerClient(serial ? config : config.withTimeout(ORDERED_TIMEOUT)))
             .limit(clientCount)
             .toList();
+    // One thread suffices for one client's rate, and then a hand-off would only add latency.
+    encoders =
+        clientCount == 1
+            ? List.of(MoreExecutors.newDirectExecutorService())
+            : Stream.<ExecutorService>generate(() ->
+                    Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().daemon().name("request-encoder").factory()))
+                .limit(clientCount)
+                .toList();
     this.clock = clock;
     this.maxInFlight = maxInFlight;
     this.window = new Semaphore(maxInFlight);
@@ -126,6 +142,7 @@ final class RequestSender implements AutoCloseable {
   @Override
   public void close() {
     abandoned = true;
+    encoders.forEach(ExecutorService::shutdownNow);
     clients.forEach(TillerClient::close);
   }
 
@@ -169,6 +186,11 @@ final class RequestSender implements AutoCloseable {
   }
 
   private void sendRequest(RequestRecord request) {
+    int index = Math.floorMod(request.event.jobId().hashCode(), clients.size());
+    encoders.get(index).execute(() -> sendRequest(request, clients.get(index)));
+  }
+
+  private void sendRequest(RequestRecord request, TillerClient client) {
     request.sendUs = Math.min(request.sendUs, clock.readMicros());
     ApiRequest<?> apiRequest =
         switch (request.event) {
@@ -181,8 +203,7 @@ final class RequestSender implements AutoCloseable {
       apiRequest = apiRequest.withIdempotencyKey(keyPrefix + request.line);
     }
     var _ =
-        clients
-            .get(Math.floorMod(request.event.jobId().hashCode(), clients.size()))
+        client
             .executeAsync(apiRequest)
             .whenComplete((result, error) -> handleResponse(request, result, error));
   }

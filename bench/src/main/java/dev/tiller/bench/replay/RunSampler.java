@@ -1,6 +1,9 @@
 package dev.tiller.bench.replay;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tiller.bench.report.Measurements;
+import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.Failover;
 import dev.tiller.client.model.ServerStatus;
@@ -36,6 +39,8 @@ final class RunSampler implements AutoCloseable {
   private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(3);
   private final Map<Integer, Long> lastPlanCounts = new HashMap<>();
   private final Map<Integer, Long> firstSnapshotCounts;
+  private final ThreadMonitor threads = new ThreadMonitor();
+  private long firstStealMillis;
   private long firstTerm = Long.MAX_VALUE;
 
   RunSampler(
@@ -52,7 +57,25 @@ final class RunSampler implements AutoCloseable {
     firstSnapshotCounts = probeServers(RunSampler::readSnapshotCount);
   }
 
+  /** Call it shortly before the measure phase, because it takes tens of milliseconds. */
+  void sampleIdleThreads() throws IOException {
+    monitor.sampleThreads(threads);
+    threads.beginInterval();
+    firstStealMillis = ThreadMonitor.readStealMillis();
+  }
+
+  /** Records the threads' CPU time in the {@code loadUs} from the start to the last response. */
+  void finishLoad(long loadUs) throws IOException {
+    monitor.sampleThreads(threads);
+    measurements.loadUs = loadUs;
+    measurements.threadUsages = threads.listUsages();
+    measurements.stealMillis = ThreadMonitor.readStealMillis() - firstStealMillis;
+  }
+
   void start() {
+    // Only for the threads that exit during the run.
+    var _ =
+        executor.scheduleAtFixedRate(() -> monitor.sampleThreads(threads), 5, 5, TimeUnit.SECONDS);
     var _ = executor.scheduleAtFixedRate(this::sampleProcesses, 0, 1, TimeUnit.SECONDS);
     var _ = executor.scheduleWithFixedDelay(this::sampleStatus, 1, 1, TimeUnit.SECONDS);
     if (measurements.traceUs >= MIN_GROWTH_RUN_US) {
@@ -97,6 +120,7 @@ final class RunSampler implements AutoCloseable {
     if (status == null) {
       return;
     }
+    measurements.leaderId = requireNonNullElse(status.leaderId(), 0);
     firstTerm = Math.min(firstTerm, status.term());
     measurements.electionCount = Math.max(measurements.electionCount, status.term() - firstTerm);
     for (ServerStatus server : status.servers()) {
@@ -105,12 +129,20 @@ final class RunSampler implements AutoCloseable {
         measurements.failovers.put(failover.term(), server.id(), failover);
       }
       if (server.reachable()) {
+        if (!server.serving() && !hasHadFault(server.id())) {
+          measurements.excludedServerIds.add(server.id());
+        }
         long count = server.planCount();
         Long last = lastPlanCounts.put(server.id(), count);
         long increase = last == null ? 0 : count >= last ? count - last : count;
         measurements.plansByServer.merge(server.id(), increase, Long::sum);
       }
     }
+  }
+
+  private boolean hasHadFault(int serverId) {
+    return testbed.history().faults.stream()
+        .anyMatch(fault -> fault.serverId == serverId && fault.event.kind() != FaultKind.SNAPSHOT);
   }
 
   private void sampleDisks() {

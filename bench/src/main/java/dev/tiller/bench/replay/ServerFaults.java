@@ -68,6 +68,40 @@ final class ServerFaults {
     revertFault(fault);
   }
 
+  /** Runs a fault of all servers. They have recovered once they answer a linearizable read. */
+  void runClusterFault(FaultRecord fault) throws InterruptedException {
+    servers.getClusterFaults().beginFault(fault.event.kind());
+    fault.effectiveUs = clock.readMicros();
+    Long durationMs = fault.event.durationMs();
+    if (durationMs == null) {
+      return;
+    }
+    clock.sleepUntil(fault.startUs + durationMs * 1_000);
+    fault.endUs = clock.readMicros();
+    servers.getClusterFaults().endFault(fault.event.kind());
+    if (clock.waitUntil(() -> observer.readStatus().isPresent(), POLL_INTERVAL, RECOVERY_TIMEOUT)) {
+      fault.recoveredUs = clock.readMicros();
+    }
+  }
+
+  /** Asks the processes, and so needs no quorum. Returns 0 if none of {@code serverIds} leads. */
+  int probeLeaderId(List<Integer> serverIds) throws InterruptedException {
+    int leaderId = 0;
+    long highestTerm = 0;
+    for (int serverId : serverIds) {
+      try {
+        long term = servers.isListening(serverId) ? servers.readProbe(serverId).getLeaderTerm() : 0;
+        if (term > highestTerm) {
+          highestTerm = term;
+          leaderId = serverId;
+        }
+      } catch (IOException e) {
+        logger.debug("no probe of server {}", serverId, e);
+      }
+    }
+    return leaderId;
+  }
+
   void awaitRecovery(FaultRecord fault) throws InterruptedException {
     if (clock.waitUntil(
         () -> servers.isListening(fault.serverId) && observer.isServing(fault.serverId),

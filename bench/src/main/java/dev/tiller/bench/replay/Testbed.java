@@ -142,7 +142,7 @@ record Testbed(
             history,
             clock);
     closer.register(fleets::close);
-    fleets.start(members, workerCount, !options.withoutStandby);
+    fleets.start(members, workerCount, trace.computeEventsPerSecond(), !options.withoutStandby);
     Map<Integer, ClientLink> clientLinks = new TreeMap<>();
     if (linkDelayNanos > 0
         || trace

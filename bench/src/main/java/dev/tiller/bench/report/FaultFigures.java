@@ -14,6 +14,9 @@ import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.scenario.Targets;
 import dev.tiller.bench.trace.FaultKind;
+import dev.tiller.bench.trace.FaultTarget;
+import dev.tiller.bench.trace.TraceEvent;
+import dev.tiller.core.model.JobType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -93,9 +96,39 @@ final class FaultFigures {
         .reduce(Long::sum)
         .ifPresent(count -> result.put("dropped_packets", count));
     addDrainFigures(result);
+    addWriteFigures(result);
     history.faults.stream()
         .filter(fault -> fault.event.minEntriesBehind() > 0)
         .forEach(fault -> result.put("entries_behind", fault.entriesBehind));
+  }
+
+  /** Writes resume from the loss of the leader, or from the end of a stall of all disks. */
+  private void addWriteFigures(ObjectNode result) {
+    LongStream.Builder resumeTimesUs = LongStream.builder();
+    for (FaultRecord fault : history.faults) {
+      if (fault.affectsAllServers() && fault.event.kind() == FaultKind.STALL_DISK) {
+        long count = listAckTimes(fault).filter(ackUs -> ackUs < fault.endUs).count();
+        result.put("writes_during_stall", result.path("writes_during_stall").asLong(0) + count);
+        listAckTimes(fault)
+            .filter(ackUs -> ackUs >= fault.endUs)
+            .min()
+            .ifPresent(ackUs -> resumeTimesUs.add(computeDuration(ackUs, fault.endUs)));
+      } else if (fault.event.target().equals(FaultTarget.LEADER)
+          && fault.event.kind().disablesNode()) {
+        listAckTimes(fault)
+            .min()
+            .ifPresent(ackUs -> resumeTimesUs.add(computeDuration(ackUs, fault.startUs)));
+      }
+    }
+    putMax(result, "write_resume_ms", resumeTimesUs.build());
+  }
+
+  /** Returns when the changes were acknowledged that were first sent after {@code fault} began. */
+  private LongStream listAckTimes(FaultRecord fault) {
+    return history.requests.stream()
+        .filter(request -> !(request.event instanceof TraceEvent.Read))
+        .filter(request -> request.sendUs >= fault.effectiveUs)
+        .mapToLong(request -> request.isSuccessful() ? request.ackUs : History.NEVER);
   }
 
   /**
@@ -164,11 +197,16 @@ final class FaultFigures {
                 || !blockedSlots.fitsNowhere(expectation, dueUs));
   }
 
-  /** From the fault until each task that it stopped ran again. */
+  /**
+   * From the fault until each task that it stopped ran again. A system task cannot move, and an
+   * extra task need not return.
+   */
   private LongStream listReplacementTimes(FaultRecord fault, Predicate<Expectation> filter) {
     return listExpectations()
         .filter(expectation ->
             expectation.job.surgeAfterMs() == 0
+                && expectation.job.type() != JobType.SYSTEM
+                && !expectation.extra
                 && expectation.tasks.stream()
                     .anyMatch(task -> fault.workers.get(task.worker.index())))
         .filter(filter)

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,18 @@ public final class Measurements {
   public long traceUs;
 
   public long elapsedUs;
+
+  /** From the start to the last response. The next two fields cover this interval. */
+  public long loadUs;
+
+  public List<ThreadUsage> threadUsages = List.of();
+  public long stealMillis;
+
+  /** The last leader that was seen. */
+  public int leaderId;
+
+  /** The servers that were seen to run without serving, before any fault of theirs. */
+  public final Set<Integer> excludedServerIds = new TreeSet<>();
 
   /** The increase of the term. */
   public long electionCount;

@@ -89,9 +89,11 @@ public final class Report {
     result.put("healthy_tasks_stopped", checks.counts().count(Violation.Kind.HEALTHY_TASK_STOPPED));
     addPlans(result);
     CostFigures.addFigures(result, measurements, placementCount, starts.latencies);
+    ThreadFigures.addFigures(result, measurements, changeCount);
     addTaskCounts(result);
     addRequestFigures(result);
     new FaultFigures(history, jobs, checks.blockedSlots()).addFigures(result, starts.latencies);
+    SiteLossFigures.addFigures(result, history, starts.samplesWithFaulted);
     addExternalFaults(result);
     result.put("elections", measurements.electionCount);
     long transferCount =
@@ -99,6 +101,7 @@ public final class Report {
             .filter(fault -> fault.event.kind() == FaultKind.TRANSFER_LEADER)
             .count();
     result.put("unrequested_elections", Math.max(0, measurements.electionCount - transferCount));
+    result.put("excluded_servers", measurements.excludedServerIds.size());
     FailoverFigures.addFigures(result, measurements.failovers, history);
     result.put("skipped_faults", measurements.skippedFaultCount);
     measurements.floodCounts.forEach(counts -> counts.addFigures(result));

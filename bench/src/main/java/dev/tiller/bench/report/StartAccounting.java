@@ -8,6 +8,7 @@ import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.trace.TraceEvent.Phase;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,11 @@ final class StartAccounting {
 
   /** Of the tasks whose slot was assigned to a faulted worker, which {@link #latencies} omits. */
   final Latencies workerFaultedLatencies = new Latencies();
+
+  /**
+   * The samples of both kinds that no rollout held back. Empty in a run without faulted workers.
+   */
+  final List<SlowestStarts.Sample> samplesWithFaulted = new ArrayList<>();
 
   final SlowestStarts slowest;
   long placementCount;
@@ -38,9 +44,11 @@ final class StartAccounting {
   long lastStartUs;
 
   private final History history;
+  private final boolean hasWorkerFaults;
 
   StartAccounting(History history, List<MatchedJob> jobs) {
     this.history = history;
+    hasWorkerFaults = history.faults.stream().anyMatch(fault -> !fault.workers.isEmpty());
     slowest = new SlowestStarts(history);
     lastStartUs = history.measureStartUs;
     for (MatchedJob job : jobs) {
@@ -93,7 +101,8 @@ final class StartAccounting {
       placementCount++;
       lastStartUs = Math.max(lastStartUs, expectation.getFirstStartUs());
     }
-    if (history.faults.stream().anyMatch(fault -> wasDelayedBy(expectation, fault))) {
+    if (hasWorkerFaults
+        && history.faults.stream().anyMatch(fault -> wasDelayedBy(expectation, fault))) {
       workerFaultedCount++;
       SlowestStarts.Sample sample =
           createSample(
@@ -104,6 +113,9 @@ final class StartAccounting {
         faultedSamples.put(expectation, sample);
         workerFaultedLatencies.addSample(
             history.measureStartUs, expectation.scheduledUs, sample.endUs());
+        if (!heldBack.contains(expectation)) {
+          samplesWithFaulted.add(sample);
+        }
       }
     } else if (heldBack.contains(expectation)) {
       heldBackCount++;
@@ -140,6 +152,9 @@ final class StartAccounting {
   private void addSample(SlowestStarts.Sample sample) {
     latencies.addSample(history.measureStartUs, sample.expectation().scheduledUs, sample.endUs());
     slowest.addSample(sample);
+    if (hasWorkerFaults) {
+      samplesWithFaulted.add(sample);
+    }
   }
 
   /** Of each update's replacements, all but the first {@code maxParallel} to start. */

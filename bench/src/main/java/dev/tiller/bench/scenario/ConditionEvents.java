@@ -171,7 +171,7 @@ final class ConditionEvents {
     int jobCount = trace.scaleCount(5_000);
     for (int index = 0; index < jobCount; index++) {
       boolean needsWorker = index % 2 == 0;
-      int cpu = needsWorker ? ClusterSize.WORKER_CPU_MILLIS : 100 * random.nextInt(5, 80);
+      int cpu = needsWorker ? trace.getSize().getWorkerCpuMillis() : 100 * random.nextInt(5, 80);
       submitJob(
           5_000 * index / jobCount,
           createJob("queued-" + index, cpu, random.nextInt(cpu, 2 * cpu))

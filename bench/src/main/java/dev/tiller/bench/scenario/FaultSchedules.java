@@ -17,10 +17,14 @@ import java.util.function.IntConsumer;
 
 /** The schedules that have more than one or two faults. */
 final class FaultSchedules {
+  private static final String LOST_DATACENTER = "dc1";
+
   private FaultSchedules() {}
 
+  /** A snapshot after a shortened wave would extend the run, and so lower its rates. */
   static void addSnapshots(TraceBuilder trace) {
-    for (int serverId = 1; serverId <= 5; serverId++) {
+    int endMs = trace.findEndMs();
+    for (int serverId = 1; serverId <= 5 && serverId * 10_000 < endMs; serverId++) {
       trace.addFault(serverId * 10_000, FaultKind.SNAPSHOT, targetServer(serverId), 0);
     }
   }
@@ -61,6 +65,35 @@ final class FaultSchedules {
     trace.addEvent(new TraceEvent.Fault(145_000, MEASURE, FaultKind.KILL, racks.get(1), null, 0));
   }
 
+  /** The leader, a follower and the workers of one of the three datacenters are cut off. */
+  static void addSiteLoss(TraceBuilder trace, int atMs, long durationMs) {
+    trace.addFault(atMs, FaultKind.CUT_OFF, LEADER, durationMs);
+    trace.addFault(atMs, FaultKind.CUT_OFF, FOLLOWER, durationMs);
+    trace.addFault(atMs, FaultKind.ISOLATE, trace.targetDatacenter(LOST_DATACENTER), durationMs);
+  }
+
+  /** Lets a job that could run only in the site of {@link #addSiteLoss} run in every site. */
+  static TraceJob permitOtherSites(TraceJob job) {
+    return job.datacenters().equals(List.of(LOST_DATACENTER))
+        ? job.toBuilder().datacenters(JobFactory.ALL_DATACENTERS).build()
+        : job;
+  }
+
+  /**
+   * The leader is killed when the slowness has lasted longer than a lease. A second client then
+   * submits jobs, because the wave's new changes wait behind its own backlog.
+   */
+  static void addSlowDisks(TraceBuilder trace) {
+    int killAtMs = 35_000;
+    trace.addFault(10_000, FaultKind.SLOW_SYNC, FaultTarget.SERVERS, 50_000);
+    trace.addFault(killAtMs, FaultKind.KILL, LEADER, 20_000);
+    for (int index = 0; index < 100; index++) {
+      TraceJob job =
+          TraceJob.builder("writer-" + index, 10, 16).count(1).condition("writer").build();
+      trace.addEvent(new TraceEvent.Submit(killAtMs + 200 * index, MEASURE, job));
+    }
+  }
+
   static void addQuorumLoss(TraceBuilder trace, int atMs, long durationMs) {
     for (FaultTarget target : List.of(LEADER, FOLLOWER, FOLLOWER)) {
       trace.addFault(atMs, FaultKind.KILL, target, durationMs);
@@ -98,8 +131,9 @@ final class FaultSchedules {
   }
 
   /**
-   * Adds every type of fault that needs no root in random order, repeatedly, with uniformly
-   * distributed gaps and durations. Faults overlap if {@code maxDurationMs} exceeds the gaps.
+   * Adds every type of fault of one server, zone or job that needs no root in random order,
+   * repeatedly, with uniformly distributed gaps and durations. Faults overlap if {@code
+   * maxDurationMs} exceeds the gaps.
    */
   static void addRandomFaults(TraceBuilder trace, int untilMs, int meanGapMs, int maxDurationMs) {
     Random random = trace.getRandom();
@@ -107,10 +141,13 @@ final class FaultSchedules {
     List<IntConsumer> faults = new ArrayList<>();
     for (FaultKind kind : EnumSet.complementOf(EnumSet.of(FaultKind.PACKET_LOSS))) {
       for (FaultTarget.Scope scope : kind.getScopes()) {
+        if (scope == FaultTarget.Scope.SERVERS) {
+          continue;
+        }
         faults.add(atMs -> {
           FaultTarget target =
               switch (scope) {
-                case SERVER -> random.nextBoolean() ? LEADER : FOLLOWER;
+                case SERVER, SERVERS -> random.nextBoolean() ? LEADER : FOLLOWER;
                 case WORKERS -> TraceBuilder.targetZone(random.nextInt(TraceBuilder.ZONE_COUNT));
                 case JOB -> jobTarget;
               };
@@ -125,6 +162,16 @@ final class FaultSchedules {
       }
       faults.get(i % faults.size()).accept(atMs);
       atMs += random.nextInt(meanGapMs / 2, meanGapMs * 3 / 2);
+    }
+  }
+
+  /** Adds a site's loss, and a stall and a slowdown of all disks, once each and at random times. */
+  static void addRandomClusterFaults(TraceBuilder trace, int untilMs, int maxDurationMs) {
+    Random random = trace.getRandom();
+    addSiteLoss(trace, random.nextInt(untilMs), random.nextInt(500, maxDurationMs));
+    for (FaultKind kind : List.of(FaultKind.STALL_DISK, FaultKind.SLOW_SYNC)) {
+      trace.addFault(
+          random.nextInt(untilMs), kind, FaultTarget.SERVERS, random.nextInt(500, maxDurationMs));
     }
   }
 

@@ -117,12 +117,12 @@ final class JobFactory {
         .build();
   }
 
-  TraceJob createBatchJob(String id) {
+  TraceJob createBatchJob(String id, int maxTaskCount) {
     return TraceJob.builder(id, 100, 128)
         .type(JobType.BATCH)
         .priority(30)
         .datacenters(ALL_DATACENTERS)
-        .count(random.nextInt(1, 5))
+        .count(random.nextInt(1, maxTaskCount + 1))
         .runForMs(random.nextLong(200, 5_000))
         .build();
   }

@@ -13,8 +13,8 @@ final class MixedJobs {
   private MixedJobs() {}
 
   /** Changes every job so far, and adds five system jobs and the job that the templates list. */
-  static void mixJobs(TraceBuilder trace) {
-    trace.changeJobs(job -> addInputs(addRolloutPolicy(job)));
+  static void mixJobs(TraceBuilder trace, JobMix jobs) {
+    trace.changeJobs(job -> addInputs(addRolloutPolicy(job), jobs));
     trace.addFirstJob(
         TraceJob.builder(RENDERED_JOB, 100, 128)
             .count(3)
@@ -33,6 +33,9 @@ final class MixedJobs {
   }
 
   static TraceJob addRolloutPolicy(TraceJob job) {
+    if (job.type() != JobType.SERVICE) {
+      return job;
+    }
     int hash = job.id().hashCode() & Integer.MAX_VALUE;
     return job.toBuilder()
         .maxParallel(1 + hash % 3)
@@ -41,14 +44,20 @@ final class MixedJobs {
         .build();
   }
 
-  private static TraceJob addInputs(TraceJob job) {
+  private static TraceJob addInputs(TraceJob job, JobMix jobs) {
     var random = new SplittableRandom(job.id().hashCode());
     int percentile = random.nextInt(100);
     return job.toBuilder()
-        .specBytes(random.nextInt(1_000, 10_001))
+        .specBytes(
+            jobs == JobMix.TARGET ? drawSkewedSpecBytes(random) : random.nextInt(1_000, 10_001))
         .ports(random.nextBoolean() ? List.of("http") : List.of("http", "metrics"))
         .secret(percentile < 5 ? "secret-" + random.nextInt(SECRET_COUNT) : null)
         .renders(percentile >= 95 ? RENDERED_JOB : null)
         .build();
+  }
+
+  /** Draws from 1 to 10 KB, with a median of 2 KB: 10^(0.5^1.732) is 2. */
+  private static int drawSkewedSpecBytes(SplittableRandom random) {
+    return (int) (1_000 * StrictMath.pow(10, StrictMath.pow(random.nextDouble(), 1.732)));
   }
 }

@@ -5,10 +5,13 @@ import static dev.tiller.bench.trace.FaultTarget.FOLLOWER;
 import static dev.tiller.bench.trace.FaultTarget.LEADER;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.bench.trace.FaultKind;
+import dev.tiller.bench.trace.FaultTarget;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
 import java.util.Arrays;
 import java.util.Locale;
@@ -19,6 +22,7 @@ import java.util.Set;
 public enum Scenario {
   WAVE,
   MIXED_WAVE,
+  TARGET_WAVE,
   WAVE_ON_NETWORK,
   SLOW_NETWORK,
   SLOW_LEADER,
@@ -37,7 +41,10 @@ public enum Scenario {
   DAMAGED_STATE,
   FALSE_REPORTS,
   WORKER_LOSS,
+  SITE_LOSS,
   QUORUM_LOSS,
+  LEADERLESS,
+  SLOW_DISKS,
   LONG_LEASE,
   ROLLOUTS,
   FLEET_START,
@@ -55,6 +62,8 @@ public enum Scenario {
   static final int SLOW_ROUND_TRIP_MS = 40;
 
   private static final int WAVE_SECONDS = 60;
+  private static final int TARGET_WAVE_SECONDS = 90;
+  private static final int LARGE_SERVER_HEAP_MIB = 20_480;
   private static final int SOAK_SECONDS = 1_800;
   private static final int FAULT_AT_MS = 20_000;
   private static final int FAULT_MS = 20_000;
@@ -72,32 +81,57 @@ public enum Scenario {
   /** The scenario's own events do not depend on the conditions of {@code variant}. */
   public Trace generateTrace(double scale, long seed, Variant variant) {
     checkArgument(scale > 0 && scale <= 10, "scale=%s is not above 0 and at most 10", scale);
-    ClusterSize size =
-        this == LARGE_FLEET
-            ? ClusterSize.scaleLargeFleet(scale)
-            : ClusterSize.scaleReference(scale);
-    var trace = new TraceBuilder(size, scale, variant, seed);
-    trace.addCluster(createConfiguration(size, variant), this == FLEET_START ? MEASURE : SETUP);
-    addLoad(trace);
+    JobMix jobs = requireNonNullElse(variant.jobs(), getDefaultJobs());
+    ClusterSize size = selectSize(jobs, scale);
+    var trace = new TraceBuilder(size, scale, variant, jobs, seed);
+    trace.addCluster(
+        createConfiguration(size, variant, jobs), this == FLEET_START ? MEASURE : SETUP);
+    addWave(trace, jobs);
+    if (jobs != JobMix.TINY) {
+      MixedJobs.mixJobs(trace, jobs);
+    }
+    addSpecialJobs(trace);
     addFaults(trace);
     variant.conditions().forEach(condition -> condition.addEvents(trace));
     return trace.build();
   }
 
-  private TraceEvent.Configure createConfiguration(ClusterSize size, Variant variant) {
+  JobMix getDefaultJobs() {
+    return switch (this) {
+      case MIXED_WAVE, SITE_LOSS, LEADERLESS, SLOW_DISKS -> JobMix.MIXED;
+      case TARGET_WAVE -> JobMix.TARGET;
+      default -> JobMix.TINY;
+    };
+  }
+
+  private ClusterSize selectSize(JobMix jobs, double scale) {
+    if (this == LARGE_FLEET) {
+      return ClusterSize.scaleLargeFleet(scale);
+    }
+    ClusterSize size =
+        jobs == JobMix.TARGET ? ClusterSize.scaleTarget(scale) : ClusterSize.scaleReference(scale);
+    return this == SITE_LOSS ? size.addSpareDatacenter() : size;
+  }
+
+  private TraceEvent.Configure createConfiguration(ClusterSize size, Variant variant, JobMix jobs) {
     boolean hasNamespace =
-        this == MIXED_WAVE || variant.weight() > 0 || !variant.conditions().isEmpty();
+        jobs != JobMix.TINY || variant.weight() > 0 || !variant.conditions().isEmpty();
+    int serverHeapMib =
+        variant.conditions().containsAll(Condition.ALL) ? Condition.ALL_SERVER_HEAP_MIB : 0;
+    if (jobs != JobMix.TINY && size.jobCount() > ClusterSize.scaleReference(1).jobCount()) {
+      serverHeapMib = LARGE_SERVER_HEAP_MIB;
+    }
     return new TraceEvent.Configure(
         0,
         SETUP,
-        toString(),
+        new Benchmark(this, jobs).toString(),
         variant.conditions().stream().map(Condition::toString).toList(),
         TraceBuilder.countNonVoters(size),
         this == OVERLOAD ? 100_000 : 0,
         getRoundTripMs(),
         hasNamespace ? "wave" : null,
         variant.weight(),
-        variant.conditions().containsAll(Condition.ALL) ? Condition.ALL_SERVER_HEAP_MIB : 0,
+        serverHeapMib,
         variant.rate() == 1 ? 0 : variant.rate(),
         variant.sustainedChangesPerSecond());
   }
@@ -110,39 +144,57 @@ public enum Scenario {
     };
   }
 
-  private void addLoad(TraceBuilder trace) {
+  private void addWave(TraceBuilder trace, JobMix jobs) {
+    int waveSeconds = jobs == JobMix.TARGET ? TARGET_WAVE_SECONDS : WAVE_SECONDS;
     switch (this) {
-      case FLEET_START -> {}
-      case LONG_LEASE ->
-          trace.changeJobs(job -> job.toBuilder().leaseMs(3_600_000).surgeAfterMs(20_000).build());
-      case ROLLOUTS -> trace.addWave(WAVE_SECONDS).changeJobs(MixedJobs::addRolloutPolicy);
-      case MIXED_WAVE ->
-          MixedJobs.mixJobs(trace.addWave(WAVE_SECONDS, TraceBuilder.WAVE_CHANGES_PER_SECOND, 0.5));
+      case FLEET_START, LONG_LEASE -> {}
       case IDLE -> trace.addWait(WAVE_SECONDS);
-      case THROUGHPUT -> trace.addWave(WAVE_SECONDS, THROUGHPUT_CHANGES_PER_SECOND, 0);
-      case OVERLOAD -> trace.addWave(10, 10 * THROUGHPUT_CHANGES_PER_SECOND, 0);
+      case THROUGHPUT -> trace.addWave(waveSeconds, THROUGHPUT_CHANGES_PER_SECOND);
+      case OVERLOAD -> trace.addWave(10, 10 * THROUGHPUT_CHANGES_PER_SECOND);
       case FALSE_REPORTS -> trace.addWave(2 * WAVE_SECONDS);
-      case QUORUM_LOSS -> trace.addWave(100);
-      case SLOW_LEADER, SLOW_FOLLOWER -> trace.addWave(100);
-      case LARGE_SPECS -> trace.addWave(WAVE_SECONDS).enlargeSpecs(10_000);
-      case SOAK -> trace.addWave(SOAK_SECONDS).addBatchJobs(SOAK_SECONDS);
-      case CHAOS -> trace.addWave(WAVE_SECONDS).addBatchJobs(WAVE_SECONDS);
-      case LARGE_JOB -> HardJobs.addLargeJob(trace.addWave(20), 10_000);
-      case HARD_JOBS -> HardJobs.addHardJobs(trace.addWave(WAVE_SECONDS));
-      default -> trace.addWave(WAVE_SECONDS);
+      case QUORUM_LOSS, SLOW_LEADER, SLOW_FOLLOWER -> trace.addWave(100);
+      case LEADERLESS -> trace.addWave(140);
+      case SLOW_DISKS -> trace.addWave(70);
+      case SOAK -> trace.addWave(SOAK_SECONDS);
+      case LARGE_JOB -> trace.addWave(20);
+      default -> trace.addWave(waveSeconds);
+    }
+  }
+
+  /** Changes the jobs of the cluster and the wave, or adds jobs that do not follow the mix. */
+  private void addSpecialJobs(TraceBuilder trace) {
+    switch (this) {
+      case LONG_LEASE ->
+          trace.changeJobs(job ->
+              job.toBuilder()
+                  .leaseMs(3_600_000)
+                  .surgeAfterMs(job.type() == JobType.SERVICE ? 20_000 : 0)
+                  .build());
+      case ROLLOUTS -> trace.changeJobs(MixedJobs::addRolloutPolicy);
+      case SITE_LOSS -> trace.changeJobs(FaultSchedules::permitOtherSites);
+      case LARGE_SPECS -> trace.enlargeSpecs(10_000);
+      case SOAK -> trace.addBatchJobs(SOAK_SECONDS);
+      case CHAOS -> trace.addBatchJobs(WAVE_SECONDS);
+      case LARGE_JOB -> HardJobs.addLargeJob(trace, 10_000);
+      case HARD_JOBS -> HardJobs.addHardJobs(trace);
+      default -> {}
     }
   }
 
   private void addFaults(TraceBuilder trace) {
     switch (this) {
       case FLEET_START, THROUGHPUT, OVERLOAD, IDLE, LARGE_JOB, HARD_JOBS -> {}
-      case WAVE, MIXED_WAVE, WAVE_ON_NETWORK, SLOW_NETWORK -> FaultSchedules.addSnapshots(trace);
+      case WAVE, MIXED_WAVE, TARGET_WAVE, WAVE_ON_NETWORK, SLOW_NETWORK ->
+          FaultSchedules.addSnapshots(trace);
       case SLOW_LEADER -> FaultSchedules.addSlowness(trace, LEADER);
       case SLOW_FOLLOWER -> FaultSchedules.addSlowness(trace, FOLLOWER);
       case TWO_SERVER_LOSS ->
           trace
               .addFault(FAULT_AT_MS, FaultKind.CUT_OFF, LEADER, FAULT_MS)
               .addFault(FAULT_AT_MS, FaultKind.CUT_OFF, FOLLOWER, FAULT_MS);
+      case SITE_LOSS -> FaultSchedules.addSiteLoss(trace, 10_000, 40_000);
+      case LEADERLESS -> trace.addFault(10_000, FaultKind.STALL_DISK, FaultTarget.SERVERS, 120_000);
+      case SLOW_DISKS -> FaultSchedules.addSlowDisks(trace);
       case LONG_LEASE -> FaultSchedules.addOutageAndWorkerLoss(trace);
       case ROLLOUTS ->
           trace
@@ -181,7 +233,10 @@ public enum Scenario {
       case RECONNECT_STORM ->
           trace.addFault(FAULT_AT_MS, FaultKind.DISCONNECT, TraceBuilder.ALL_WORKERS, 0);
       case SOAK -> FaultSchedules.addRandomFaults(trace, SOAK_SECONDS * 1_000, 60_000, 15_000);
-      case CHAOS -> FaultSchedules.addRandomFaults(trace, WAVE_SECONDS * 1_000, 2_200, 12_000);
+      case CHAOS -> {
+        FaultSchedules.addRandomFaults(trace, WAVE_SECONDS * 1_000, 2_200, 12_000);
+        FaultSchedules.addRandomClusterFaults(trace, WAVE_SECONDS * 1_000, 12_000);
+      }
     }
   }
 

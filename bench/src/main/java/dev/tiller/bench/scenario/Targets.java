@@ -5,6 +5,7 @@ import static dev.tiller.bench.scenario.Target.atMost;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.core.model.Leases;
 import java.util.ArrayList;
@@ -25,28 +26,31 @@ public final class Targets {
   /** The time from a worker's loss until its tasks must run again. */
   public static final int WORKER_LOSS_RECOVERY_MS = Leases.DEFAULT_LEASE_MILLIS + 3_000;
 
+  /** The time from the end of a lost site's leases until its tasks must run again. */
+  public static final int SITE_LOSS_MARGIN_MS = 5_000;
+
+  private static final int MIXED_CHANGES_PER_SECOND = 7_000;
   private static final int SATURATION_CHANGES_PER_SECOND = 20_000;
 
   private Targets() {}
 
   /** Returns nothing for a scenario that is not one of {@link Scenario}. */
   public static List<Target> listTargets(TraceEvent.Configure configuration) {
-    Scenario scenario = Scenario.findByName(configuration.scenario()).orElse(null);
-    if (scenario == null) {
+    Benchmark benchmark = Benchmark.findByName(configuration.scenario()).orElse(null);
+    if (benchmark == null) {
       return List.of();
     }
-
+    Scenario scenario = benchmark.scenario();
     List<Target> targets = new ArrayList<>();
     targets.add(atMost("violations", 0));
     targets.add(atMost("never_started", 0));
     targets.add(atMost("healthy_tasks_stopped", 0));
     if (configuration.conditions().isEmpty()
-        || !EnumSet.of(Scenario.WAVE, Scenario.MIXED_WAVE, Scenario.LEADER_KILL)
-            .contains(scenario)) {
+        || !EnumSet.of(Scenario.WAVE, Scenario.LEADER_KILL).contains(scenario)) {
       targets.addAll(
           configuration.rate() == 0 || configuration.rate() == 1
-              ? listScenarioTargets(scenario, configuration)
-              : listRateTargets(scenario, configuration.rate()));
+              ? listBenchmarkTargets(benchmark, configuration)
+              : listRateTargets(benchmark, configuration.rate()));
     } else {
       targets.addAll(listConditionTargets(configuration, scenario == Scenario.LEADER_KILL));
     }
@@ -83,20 +87,64 @@ public final class Targets {
     return targets;
   }
 
-  /** A rate of {@code throughput} must exceed the saturation target in order to show it. */
-  private static List<Target> listRateTargets(Scenario scenario, double rate) {
-    if (scenario == Scenario.MIXED_WAVE && rate <= 3) {
-      return List.of(atMost(P99, 100));
+  /** A rate must exceed a saturation target in order to show it. */
+  private static List<Target> listRateTargets(Benchmark benchmark, double rate) {
+    if (benchmark.equals(new Benchmark(Scenario.WAVE, JobMix.MIXED))) {
+      return List.of(
+          rate <= 3 ? atMost(P99, 100) : atLeast("changes_per_s", MIXED_CHANGES_PER_SECOND));
     }
-    return scenario == Scenario.THROUGHPUT && rate > 2
+    boolean saturates =
+        benchmark.equals(new Benchmark(Scenario.THROUGHPUT, JobMix.TINY))
+            || benchmark.equals(new Benchmark(Scenario.WAVE, JobMix.TARGET));
+    return saturates && rate > 2
         ? List.of(atLeast("changes_per_s", SATURATION_CHANGES_PER_SECOND))
         : List.of();
+  }
+
+  /** Where a job mix has no target of its own, the scenario's applies. */
+  private static List<Target> listBenchmarkTargets(
+      Benchmark benchmark, TraceEvent.Configure configuration) {
+    Scenario scenario = benchmark.scenario();
+    List<Target> ownTargets = listScenarioTargets(scenario, configuration);
+    return switch (benchmark.jobs()) {
+      case TINY -> ownTargets;
+      case MIXED ->
+          switch (scenario) {
+            case WAVE ->
+                List.of(atMost(P99, 25), atMost(MAX, 250), atMost("server_cpu_s_per_1000", 1.2));
+            case LEADER_KILL -> List.of(atMost(MAX, 250), atMost(SERVING, 3_000));
+            case SLOW_LEADER -> List.of(atMost(MAX, 500));
+            default -> ownTargets;
+          };
+      case TARGET ->
+          switch (scenario) {
+            case WAVE ->
+                List.of(
+                    atMost(P99, 50),
+                    atMost(MAX, 250),
+                    atMost("elections", 0),
+                    atMost("excluded_servers", 0));
+            case SLOW_FOLLOWER, FOLLOWER_RESTART, FOLLOWER_LAG, FOLLOWER_PAUSE, FOLLOWER_WIPE ->
+                List.of(atMost(MAX, 250));
+            case LEADER_KILL -> List.of(atMost(MAX, 500), atMost(SERVING, 5_000));
+            case SLOW_LEADER -> List.of(atMost(MAX, 500));
+            case SITE_LOSS -> listSiteLossTargets(15_000);
+            default -> ownTargets;
+          };
+    };
+  }
+
+  private static List<Target> listSiteLossTargets(int leaseMarginMs) {
+    return List.of(
+        atMost("site_loss.later_start_ms.max", 1_000),
+        atMost("site_loss.earlier_start_ms.max", 5_000),
+        atMost("worker_loss_recovery_ms", Leases.DEFAULT_LEASE_MILLIS + leaseMarginMs));
   }
 
   private static List<Target> listScenarioTargets(
       Scenario scenario, TraceEvent.Configure configuration) {
     return switch (scenario) {
-      case WAVE ->
+      case WAVE, MIXED_WAVE, TARGET_WAVE ->
           List.of(
               atMost(P99, 12),
               atMost(MAX, 100),
@@ -105,7 +153,6 @@ public final class Targets {
               atMost("server_cpu_s_per_1000", 0.7),
               atMost("server_live_heap_mib", 500),
               atMost("server_rss_mib", 3_072));
-      case MIXED_WAVE -> List.of(atMost(P99, 25), atMost(MAX, 250));
       case WAVE_ON_NETWORK -> List.of(atMost("start_ms.p50", 10), atMost(P99, 25));
       case SLOW_NETWORK ->
           List.of(atMost("elections", 0), atMost(P99, 6 * Scenario.SLOW_ROUND_TRIP_MS));
@@ -124,6 +171,11 @@ public final class Targets {
       case DAMAGED_STATE -> List.of(atMost("repair_ms", 5_000), atMost(P99, 25));
       case FALSE_REPORTS -> List.of(NO_LEASE_EXPIRES, atMost(MAX, 1_000));
       case WORKER_LOSS -> List.of(atMost("worker_loss_recovery_ms", WORKER_LOSS_RECOVERY_MS));
+      case SITE_LOSS -> listSiteLossTargets(SITE_LOSS_MARGIN_MS);
+      case LEADERLESS -> List.of(NO_LEASE_EXPIRES, atMost("writes_during_stall", 0));
+      case SLOW_DISKS ->
+          List.of(
+              NO_LEASE_EXPIRES, atMost("write_resume_ms", 1_000 + 12 * FaultKind.SLOW_SYNC_MILLIS));
       case QUORUM_LOSS ->
           List.of(atMost("acks_without_quorum", 0), atMost("quorum_loss_recovery_ms", 8_000));
       case LONG_LEASE -> List.of(NO_LEASE_EXPIRES, atMost("full_count_recovery_ms", 25_000));

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -24,7 +25,14 @@ final class TraceBuilder {
 
   static final FaultTarget ALL_WORKERS = new FaultTarget("workers:w");
 
-  static final int WAVE_CHANGES_PER_SECOND = 2_000;
+  private static final int WAVE_CHANGES_PER_SECOND = 2_000;
+  private static final int TARGET_CHANGES_PER_SECOND = 10_000;
+  private static final double TARGET_BATCH_FRACTION = 0.4;
+
+  /** With the services' changes, this makes four starts for each change. */
+  private static final int MAX_TARGET_BATCH_TASK_COUNT = 8;
+
+  private static final int MAX_BATCH_TASK_COUNT = 4;
   private static final int WAVE_READS_PER_SECOND = 500;
   private static final int BATCH_JOBS_PER_SECOND = 100;
   private static final int WORKERS_PER_RACK = 40;
@@ -38,6 +46,7 @@ final class TraceBuilder {
   private static final int VOTER_COUNT = 5;
 
   private final Variant variant;
+  private final JobMix jobs;
   private final double scale;
   private final Random random;
   private final ClusterSize size;
@@ -45,7 +54,8 @@ final class TraceBuilder {
   private final List<TraceJob> population;
   private final List<TraceEvent> events = new ArrayList<>();
 
-  TraceBuilder(ClusterSize size, double scale, Variant variant, long seed) {
+  TraceBuilder(ClusterSize size, double scale, Variant variant, JobMix jobs, long seed) {
+    this.jobs = jobs;
     this.variant = variant;
     this.size = size;
     this.scale = scale;
@@ -73,9 +83,19 @@ final class TraceBuilder {
 
   /** Returns the name prefix of each rack's workers. */
   List<String> listRacks() {
-    return Trace.of(events)
-        .selectEvents(TraceEvent.AddWorkers.class)
-        .filter(group -> group.phase() == SETUP)
+    return listRacks(_ -> true);
+  }
+
+  FaultTarget targetDatacenter(String datacenter) {
+    return new FaultTarget(
+        "workers:" + String.join(",", listRacks(group -> group.datacenter().equals(datacenter))));
+  }
+
+  private List<String> listRacks(Predicate<TraceEvent.AddWorkers> filter) {
+    return events.stream()
+        .filter(event -> event instanceof TraceEvent.AddWorkers && event.phase() == SETUP)
+        .map(TraceEvent.AddWorkers.class::cast)
+        .filter(filter)
         .map(TraceEvent.AddWorkers::prefix)
         .toList();
   }
@@ -97,8 +117,8 @@ final class TraceBuilder {
               Math.ceilDiv(size.workerCount() - rack, rackCount),
               "w-%s-r%d".formatted(zone, rack),
               "dc" + (rack % 3 + 1),
-              ClusterSize.WORKER_CPU_MILLIS,
-              ClusterSize.WORKER_MEMORY_MIB,
+              size.getWorkerCpuMillis(),
+              size.getWorkerMemoryMib(),
               Map.of("rack", "r" + rack, "zone", zone, "class", rack % 2 == 0 ? "ssd" : "nvme")));
     }
     population.forEach(job -> events.add(new TraceEvent.Submit(0, jobPhase, job)));
@@ -106,34 +126,43 @@ final class TraceBuilder {
   }
 
   TraceBuilder addWave(int durationSeconds) {
-    return addWave(durationSeconds, WAVE_CHANGES_PER_SECOND, 0);
+    return addWave(
+        durationSeconds,
+        jobs == JobMix.TARGET ? TARGET_CHANGES_PER_SECOND : WAVE_CHANGES_PER_SECOND);
   }
 
-  /**
-   * Adds changes and reads with Poisson arrivals, conditioned on their exact counts. Of them,
-   * {@code uniformFraction} pick their job uniformly.
-   */
-  TraceBuilder addWave(int defaultSeconds, int changesPerSecond, double uniformFraction) {
+  /** Adds changes and reads with Poisson arrivals, conditioned on their exact counts. */
+  TraceBuilder addWave(int defaultSeconds, int changesPerSecond) {
+    double uniformFraction = jobs == JobMix.TINY ? 0 : 0.5;
+    int totalPerSecond = (int) Math.round(changesPerSecond * variant.rate());
+    int batchPerSecond = jobs == JobMix.TARGET ? (int) (totalPerSecond * TARGET_BATCH_FRACTION) : 0;
     int durationSeconds = variant.waveSeconds() > 0 ? variant.waveSeconds() : defaultSeconds;
     var generator = new WaveGenerator(size, factory, population, uniformFraction, random);
     int[] readTimes = drawArrivals(WAVE_READS_PER_SECOND, durationSeconds);
     int readIndex = 0;
-    for (int atMs :
-        drawArrivals((int) Math.round(changesPerSecond * variant.rate()), durationSeconds)) {
+    for (int atMs : drawArrivals(totalPerSecond - batchPerSecond, durationSeconds)) {
       while (readIndex < readTimes.length && readTimes[readIndex] < atMs) {
         events.add(generator.generateRead(readTimes[readIndex++]));
       }
       events.add(generator.generateChange(atMs));
     }
+    if (batchPerSecond > 0) {
+      addBatchJobs("batch", batchPerSecond, durationSeconds, MAX_TARGET_BATCH_TASK_COUNT);
+    }
     return addWait(durationSeconds);
   }
 
-  TraceBuilder addBatchJobs(int durationSeconds) {
-    int[] times = drawArrivals(BATCH_JOBS_PER_SECOND, durationSeconds);
+  void addBatchJobs(int durationSeconds) {
+    addBatchJobs("b", BATCH_JOBS_PER_SECOND, durationSeconds, MAX_BATCH_TASK_COUNT);
+  }
+
+  private void addBatchJobs(String prefix, int perSecond, int durationSeconds, int maxTaskCount) {
+    int[] times = drawArrivals(perSecond, durationSeconds);
     for (int i = 0; i < times.length; i++) {
-      events.add(new TraceEvent.Submit(times[i], MEASURE, factory.createBatchJob("b" + i)));
+      events.add(
+          new TraceEvent.Submit(
+              times[i], MEASURE, factory.createBatchJob(prefix + i, maxTaskCount)));
     }
-    return this;
   }
 
   /** Adds a small job that the wave never changes, as a target for damage. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a run differs from its scenario.
@@ -13,13 +14,15 @@ import java.util.Set;
  * @param waveSeconds replaces the duration of the scenario's wave, unless it is 0
  * @param weight of the wave's namespace; 0 for the default
  * @param sustainedChangesPerSecond the basis of the target of {@code overload}; 0 if not measured
+ * @param jobs null for the scenario's own
  */
 public record Variant(
     Set<Condition> conditions,
     double rate,
     int waveSeconds,
     int weight,
-    int sustainedChangesPerSecond) {
+    int sustainedChangesPerSecond,
+    @Nullable JobMix jobs) {
   public Variant {
     checkArgument(rate >= 0.01 && rate <= 10, "rate=%s is not from 0.01 to 10", rate);
     checkArgument(
@@ -29,6 +32,15 @@ public record Variant(
     conditions =
         Sets.immutableEnumSet(
             conditions.isEmpty() ? conditions : Sets.union(conditions, Set.of(Condition.PROBE)));
+  }
+
+  public Variant(
+      Set<Condition> conditions,
+      double rate,
+      int waveSeconds,
+      int weight,
+      int sustainedChangesPerSecond) {
+    this(conditions, rate, waveSeconds, weight, sustainedChangesPerSecond, null);
   }
 
   public static Variant of(Set<Condition> conditions) {

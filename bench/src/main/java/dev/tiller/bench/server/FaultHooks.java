@@ -16,6 +16,7 @@ import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.log.driver.CommittedEntry;
 import dev.tiller.server.log.driver.ReplicatedLog;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
+import dev.tiller.server.log.storage.Disk;
 import dev.tiller.server.log.storage.DiskHook;
 import dev.tiller.server.log.storage.SnapshotContent;
 import java.io.IOException;
@@ -31,7 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The faults that last until they are disabled. Without one, each hook is one volatile read. */
+/** The faults that last until they are disabled. Without one, a hook only reads two flags. */
 final class FaultHooks implements ServerHooks {
   /** A piece of the clock's piecewise linear course. */
   private record ClockSegment(long realNanos, long reportedNanos, int rate) {
@@ -47,6 +48,7 @@ final class FaultHooks implements ServerHooks {
 
   private final int selfId;
   private final Path markDirectory;
+  private final ClusterFaults clusterFaults;
   private final long linkDelayNanos;
   private final List<Integer> peerIds;
   private final AtomicInteger snapshotCount = new AtomicInteger();
@@ -60,7 +62,8 @@ final class FaultHooks implements ServerHooks {
   private volatile long leaderTerm;
   private volatile byte[] lastEntry = new byte[0];
 
-  FaultHooks(ServerConfig config, Path markDirectory, long linkDelayNanos) {
+  FaultHooks(ServerConfig config, Path markDirectory, long linkDelayNanos) throws IOException {
+    clusterFaults = new ClusterFaults(markDirectory.resolve(".."));
     this.linkDelayNanos = linkDelayNanos;
     this.markDirectory = markDirectory;
     selfId = config.serverId();
@@ -83,7 +86,7 @@ final class FaultHooks implements ServerHooks {
   }
 
   boolean isEnabled(FaultKind kind) {
-    return enabledKinds.contains(kind);
+    return enabledKinds.contains(kind) || clusterFaults.isEnabled(kind);
   }
 
   void blockWhileEnabled(FaultKind kind) {
@@ -168,10 +171,25 @@ final class FaultHooks implements ServerHooks {
       if (target != DiskHook.Target.SNAPSHOT && isEnabled(FaultKind.SLOW_DISK)) {
         Uninterruptibles.sleepUninterruptibly(SLOW_WRITE_TIME);
       }
+      // This file is not one of the wrapped disk's.
+      if (target == DiskHook.Target.UNREVOKED_TOKENS) {
+        delaySync();
+      }
       if (isEnabled(FaultKind.FILL_DISK)) {
         throw new IOException("No space left on device");
       }
     };
+  }
+
+  @Override
+  public Disk wrapDisk(Disk disk) {
+    return SyncInterceptor.wrapDisk(disk, this::delaySync);
+  }
+
+  private void delaySync() {
+    if (isEnabled(FaultKind.SLOW_SYNC)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(FaultKind.SLOW_SYNC_MILLIS));
+    }
   }
 
   /** Claims that every lease has run out long ago, and that every peer is unresponsive. */

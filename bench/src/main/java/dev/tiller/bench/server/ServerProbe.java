@@ -40,6 +40,7 @@ final class ServerProbe implements ControlServer.Handler {
           response.setStatus(
               ProbeStatus.newBuilder()
                   .addAllUnrepairedLines(listUnrepairedLines())
+                  .setLeaderTerm(hooks.getLeaderTerm())
                   .setSnapshotCount(hooks.getSnapshotCount())
                   .setLastSnapshotMs(hooks.getLastSnapshotMillis()));
       case MEASURE_LIVE_HEAP -> response.setLiveHeapBytes(measureLiveHeap());

@@ -2,6 +2,7 @@ package dev.tiller.bench.trace;
 
 import static dev.tiller.bench.trace.FaultTarget.Scope.JOB;
 import static dev.tiller.bench.trace.FaultTarget.Scope.SERVER;
+import static dev.tiller.bench.trace.FaultTarget.Scope.SERVERS;
 import static dev.tiller.bench.trace.FaultTarget.Scope.WORKERS;
 
 import com.google.common.collect.ImmutableSet;
@@ -36,7 +37,9 @@ public enum FaultKind {
   /** SIGKILL, then a restart with overwritten bytes in the log. */
   CORRUPT_DISK(SERVER),
   /** Log writes block. */
-  STALL_DISK(SERVER),
+  STALL_DISK(SERVER, SERVERS),
+  /** Each sync of a file or directory takes {@link #SLOW_SYNC_MILLIS} longer. */
+  SLOW_SYNC(SERVERS),
   /** Log writes fail. */
   FILL_DISK(SERVER),
   /** The thread that applies entries and decides commands blocks. */
@@ -63,6 +66,7 @@ public enum FaultKind {
   BAD_RECORD(JOB);
 
   public static final int SLOW_NETWORK_MILLIS = 100;
+  public static final int SLOW_SYNC_MILLIS = 800;
 
   private final ImmutableSet<FaultTarget.Scope> scopes;
 

@@ -9,10 +9,13 @@ import com.fasterxml.jackson.annotation.JsonValue;
 public record FaultTarget(@JsonValue String text) {
   public static final FaultTarget LEADER = new FaultTarget("leader");
   public static final FaultTarget FOLLOWER = new FaultTarget("follower");
+  public static final FaultTarget SERVERS = new FaultTarget("servers");
 
   /** The type of the target. */
   public enum Scope {
     SERVER,
+    /** Every server at once. */
+    SERVERS,
     WORKERS,
     JOB
   }
@@ -20,12 +23,15 @@ public record FaultTarget(@JsonValue String text) {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public FaultTarget {
     checkArgument(
-        text.matches("leader|follower|server:[1-9][0-9]?|workers:.+|job:.+"),
-        "target=%s is not leader, follower, server:ID, workers:PREFIX or job:ID",
+        text.matches("leader|follower|servers|server:[1-9][0-9]?|workers:.+|job:.+"),
+        "target=%s is not leader, follower, servers, server:ID, workers:PREFIX or job:ID",
         text);
   }
 
   public Scope getScope() {
+    if (text.equals("servers")) {
+      return Scope.SERVERS;
+    }
     if (text.startsWith("workers:")) {
       return Scope.WORKERS;
     }

@@ -74,6 +74,14 @@ public record Trace(List<Line> lines) {
     return selectEvents(Configure.class).findFirst().orElse(Configure.of("custom", List.of()));
   }
 
+  /** Returns the mean rate of the measure phase, which counts as at least a second. */
+  public int computeEventsPerSecond() {
+    List<Line> measured = selectPhase(TraceEvent.Phase.MEASURE);
+    return measured.isEmpty()
+        ? 0
+        : (int) (measured.size() * 1_000.0 / Math.max(1_000, measured.getLast().event().atMs()));
+  }
+
   /** Returns the name by which the servers know the job. */
   public String qualifyJobName(String jobId) {
     String condition =

@@ -187,6 +187,20 @@ class AvailabilityRulesTest {
     assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
   }
 
+  /** N990: the servers learn that the outdated task has stopped only after its worker is back. */
+  @ParameterizedTest
+  @CsvSource({"54000, 0", "56000, 1"})
+  void extraSlotMayReplaceATaskWhoseStopWasNotReportedYet(long startMs, int violationCount) {
+    builder.addFault(FaultKind.ISOLATE, "workers:a", 10_000, 50_000);
+    builder.submitJob(0, "j", "'max_surge':1");
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 28_000, StopReason.LEASE_EXPIRED);
+    builder.submitJob(49_000, "j", "'max_surge':1,'revision':2");
+    stopTask(builder.startTask(startMs, "j", 1, 2, 1), 57_000);
+    builder.startTask(56_500, "j", 0, 2, 1);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
+  }
+
   @Test
   void extraSlotMayNotHaveTwoTasksAtOnce() {
     updateWithExtraTask("'max_surge':2");

@@ -105,7 +105,7 @@ public final class HistoryBuilder {
     task.reason = reason;
   }
 
-  /** The target is "server:ID" or "workers:PREFIX". Recovery takes a second. */
+  /** The target is "server:ID", "servers" or "workers:PREFIX". Recovery takes a second. */
   public FaultRecord addFault(FaultKind kind, String targetText, long startMs, long endMs) {
     var target = new FaultTarget(targetText);
     boolean server = target.getScope() == FaultTarget.Scope.SERVER;
@@ -114,7 +114,9 @@ public final class HistoryBuilder {
             0,
             new TraceEvent.Fault(startMs, MEASURE, kind, target, endMs - startMs, 0),
             server ? Integer.parseInt(target.getArgument()) : 0,
-            server ? new BitSet() : history.selectWorkers(target.getArgument()),
+            target.getScope() == FaultTarget.Scope.WORKERS
+                ? history.selectWorkers(target.getArgument())
+                : new BitSet(),
             startMs * 1_000);
     fault.effectiveUs = fault.startUs;
     fault.endUs = endMs * 1_000;
