@@ -186,13 +186,14 @@ record Testbed(
   }
 
   /**
-   * A worker with large specs keeps 0.6 MiB. In a smaller heap the collector takes cores from the
-   * servers, and in an untouched one the workers' threads wait for page faults.
+   * A worker with large specs keeps 0.6 MiB, and more after many changes. In a smaller heap the
+   * collector takes cores from the servers, and in an untouched one the workers' threads wait for
+   * page faults.
    */
   private static List<String> createHeapFlags(int workerCount, int fleetCount) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long heapMib = Math.min(workerCount * 5L / 4, memoryMib / 4) / fleetCount;
+    long heapMib = Math.min(workerCount * 3L, memoryMib / 4) / fleetCount;
     return heapMib < MIN_PRETOUCHED_HEAP_MIB
         ? List.of()
         : List.of(
