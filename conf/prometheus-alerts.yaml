@@ -7,7 +7,14 @@ groups:
         for: 5s
         labels: {severity: critical}
         annotations:
-          summary: No server leads a quorum. Writes are refused, and tasks stop when their leases run out.
+          summary: No server leads a quorum. Writes are refused. Unless a majority of the servers answers, tasks stop when their leases run out.
+
+      - alert: TillerLeasesOnPromises
+        expr: min(tiller_lease_promise_remaining_seconds) < +Inf
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: No entry commits, and leases run on the voters' promises. Tasks stop in {{ $value | humanizeDuration }}.
 
       - alert: TillerQuorumAtRisk
         expr: max(tiller_responsive_voters) <= floor(max(tiller_voters) / 2) + 1 and max(tiller_voters) > 2

@@ -58,3 +58,5 @@ for healthy servers at 5 Mbit/s (3 of 12 seeds). `SaturatedLinkTest.shortestLeas
 
 **Cost.** Saturated links idle briefly between large commands: the first two rows saved 136 and 235 jobs instead of 152 and 268. On slow links, a token's large command waits for those of other tokens.
 The benchmarks were not run again.
+
+**The rest** went with [promises](lease-promises.md). `SaturatedLinkTest.shortestLeaseOutlastsAFaultyMinorityOnSaturatedLinks` lost a lease in two of three seeds, and now in none of its 24.

@@ -55,3 +55,7 @@ The handshakes of `large-fleet`, which took six cores, were not examined again; 
 
 With five servers on one busy core, tasks with the default lease stopped too. [Timeouts that follow the quorum](timeouts-follow-the-quorum.md) fixes that, and replaces the counters described above with one.
 The case of a lease of 10 s beside healthy followers stays open.
+
+## The rest
+
+[Promises](lease-promises.md) remove the cause: a lease no longer needs a leader. `PromiseTest.tasksOutlastLeadersWhoseFirstStepTakesSeconds` passes with leases of 10 s and 5 s.

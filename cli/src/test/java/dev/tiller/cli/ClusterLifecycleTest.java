@@ -14,9 +14,11 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.server.admin.ClusterFiles;
+import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -160,23 +162,56 @@ class ClusterLifecycleTest {
     waitUntilServing(1);
     assertThat(listJobNames()).containsExactly("saved");
 
-    Path joinToken =
-        cli.writeFile(
-            "join-token", cli.runSuccessfully("token", "create", "rack-1", "--role=join"));
-    processes.startProcess(
-        "worker",
-        JavaCommand.ofTiller(
-            JvmProfile.WORKER,
-            "worker",
-            "--servers=127.0.0.1:" + (basePort + 1),
-            "--join-token-file=" + joinToken,
-            "--data-dir=" + directory.resolve("worker"),
-            "--stop-tasks-on-exit"));
-    waitUntil(() -> cli.readJson("worker", "list", "--status=ready").size() == 1);
+    startEnrolledWorker();
     assertThat(cli.runSuccessfully("cluster", "status")).contains("held until the leases");
     assertThat(cli.runSuccessfully("job", "list", "--status=blocked"))
         .contains("saved", "restored or recovered");
     assertThat(cli.readJson("task", "list")).isEmpty();
+  }
+
+  /** The restarted servers have only their founding snapshot, which lacks the worker's key. */
+  @Test
+  void taskOutlastsItsLeaseWhileTheServersWaitForTrustDisk() throws Exception {
+    createCluster("init", getAddress(1), getAddress(2), getAddress(3));
+    startServers(1, 2, 3);
+    waitUntilServing(1, 2, 3);
+    startEnrolledWorker();
+    Duration lease = Duration.ofSeconds(40);
+    cli.runSuccessfully(
+        "job",
+        "run",
+        cli.writeFile(
+            "job.yaml",
+            "{name: kept, command: [sleep, '1000'], lease: %ds, update: {min_healthy: 0s}}"
+                .formatted(lease.toSeconds())));
+    List<ProcessHandle> tasks = listSleepingTasks();
+    assertThat(tasks).hasSize(1);
+
+    List.of("first-1", "first-2", "first-3").forEach(processes::killProcess);
+    long outageNanos = System.nanoTime();
+    new ClusterFiles(clusterDirectory).deleteMarks();
+    startServers(1, 2);
+    waitUntil(() -> System.nanoTime() - outageNanos > lease.plusSeconds(2).toNanos());
+
+    assertThat(cli.runCommand("cluster", "status").stdout())
+        .contains("--trust-disk")
+        .containsPattern(
+            "running on promises, because no entry commits; tasks stop in (\\d+s|\\dm)");
+    assertThat(listSleepingTasks()).isEqualTo(tasks);
+
+    startServers(3);
+    waitUntilServing(1, 2, 3);
+    waitUntil(() -> readStatus().promisesRemaining() == null);
+    cli.runSuccessfully("job", "scale", "kept", 2);
+    assertThat(listSleepingTasks()).hasSize(2).containsAll(tasks);
+  }
+
+  private List<ProcessHandle> listSleepingTasks() throws IOException {
+    return new WorkerDirectory(directory.resolve("worker"))
+        .findSupervisor()
+        .descendants()
+        .filter(process -> process.info().command().orElse("").endsWith("/sleep"))
+        .toList();
   }
 
   @Test
@@ -241,6 +276,22 @@ class ClusterLifecycleTest {
         "--id=2",
         "--non-voter",
         getAddress(2));
+  }
+
+  private void startEnrolledWorker() throws Exception {
+    Path joinToken =
+        cli.writeFile(
+            "join-token", cli.runSuccessfully("token", "create", "rack-1", "--role=join"));
+    processes.startProcess(
+        "worker",
+        JavaCommand.ofTiller(
+            JvmProfile.WORKER,
+            "worker",
+            "--servers=127.0.0.1:" + (basePort + 1),
+            "--join-token-file=" + joinToken,
+            "--data-dir=" + directory.resolve("worker"),
+            "--stop-tasks-on-exit"));
+    waitUntil(() -> cli.readJson("worker", "list", "--status=ready").size() == 1);
   }
 
   private void selectCluster(String name) {

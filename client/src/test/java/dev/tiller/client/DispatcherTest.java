@@ -484,7 +484,7 @@ class DispatcherTest {
       server.body =
           ApiJson.MAPPER.writeValueAsBytes(
               new ClusterStatus(
-                  1, linearizable, 1, 1, 3, List.of(), 0, 0L, 0, 0, 0, false, null, null));
+                  1, linearizable, 1, 1, 3, List.of(), 0, 0L, 0, 0, 0, false, null, null, null));
     }
     for (int index = 0; index < servers.size(); index++) {
       var reply = startRequest(Api.getCluster());

@@ -7,9 +7,11 @@ import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.context.ServerEnvironment.Component;
+import dev.tiller.server.log.driver.LogEnvironment.LogThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,6 +35,54 @@ final class Faults {
     SimulatedThread thread = server.getThread(component);
     thread.setTaskCostNanos(taskCostNanos);
     return () -> thread.setTaskCostNanos(0);
+  }
+
+  /** No entry commits, although every server runs. */
+  Runnable stallAllDisks() {
+    return combineUndos(
+        cluster.servers.stream()
+            .filter(Server::isUp)
+            .map(server -> server.getLog().stallDisk())
+            .toList());
+  }
+
+  /** Restarts every server, and keeps it from loading its state until the undo. */
+  Runnable restartAllWithoutState() {
+    List<Server> running = cluster.servers.stream().filter(Server::isUp).toList();
+    running.forEach(server -> server.crashProcess(true));
+    running.forEach(Server::start);
+    return combineUndos(
+        running.stream()
+            .filter(Server::isUp)
+            .map(server -> server.getProcess().getThread(LogThread.SNAPSHOTS).pauseThread())
+            .toList());
+  }
+
+  /**
+   * Lets {@code machine} reach only {@code gateway}, which does not reach the leader. The other
+   * followers stall for one second in every two, so they promise, and attest too.
+   */
+  Runnable splitPromisesFromLeader(Machine machine, Server gateway, Server leader) {
+    List<Integer> otherIds =
+        getServerHostIds().stream().filter(id -> id != gateway.hostId).toList();
+    var isActive = new AtomicBoolean(true);
+    for (Server server : cluster.servers) {
+      if (!server.equals(gateway) && !server.equals(leader)) {
+        stallRepeatedly(server, isActive);
+      }
+    }
+    return combineUndos(
+        List.of(
+            partitionServers(List.of(machine.hostId), otherIds),
+            partitionServers(List.of(gateway.hostId), List.of(leader.hostId)),
+            () -> isActive.set(false)));
+  }
+
+  private void stallRepeatedly(Server server, AtomicBoolean isActive) {
+    if (isActive.get()) {
+      cluster.events.scheduleAction(EventQueue.SECOND, delayCommands(server));
+      cluster.events.scheduleAction(2 * EventQueue.SECOND, () -> stallRepeatedly(server, isActive));
+    }
   }
 
   Runnable speedUpClock(Server server) {

@@ -1,6 +1,5 @@
 package dev.tiller.simulator;
 
-import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,18 +24,5 @@ class LeaseLimitsTest extends DirectedTest {
     cluster.runUntilSettled();
 
     assertThat(getRuns("service")).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N90: the first two slow leaders are replaced like a faulty minority",
-      withExceptions = Violation.class)
-  void leaseOfTenSecondsOutlastsLeadersWhoseFirstStepTakesSeconds() {
-    startCluster(5, 40);
-    runJob(setLease(Jobs.createService("service", 40), 10_000));
-    requireAllLeases();
-    faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, 100 * MILLISECOND);
-
-    pauseEachLeader(4500 * MILLISECOND, 30 * SECOND);
   }
 }

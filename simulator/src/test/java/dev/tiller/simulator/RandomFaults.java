@@ -115,6 +115,9 @@ final class RandomFaults {
     if (server.isUp() && events.drawPercent(diskFaultPercent)) {
       return drawDiskFault(server);
     }
+    if (scope != Scope.MINORITY && leader != null && events.drawPercent(12)) {
+      return drawStall(leader);
+    }
     boolean mayMisbehave = scope != Scope.FORCED_RECOVERY;
     int kind = random.nextInt(includesDamage && mayMisbehave ? 16 : 10);
     if (kind >= 10 && leader != null && server.isUp() && untrustedServer.isUp()) {
@@ -143,6 +146,21 @@ final class RandomFaults {
           action.run();
           return undo;
         });
+  }
+
+  /** Returns a fault during which leases run on promises. */
+  private Fault drawStall(Server leader) {
+    Machine machine = events.drawElement(machines);
+    Server gateway = events.drawElement(servers);
+    return switch (random.nextInt(4)) {
+      case 0 -> createFault("stall the disks of", "all", faults::stallAllDisks);
+      case 1 -> createFault("restart without state", "all", faults::restartAllWithoutState);
+      default ->
+          createFault(
+              "split from the leader %s and".formatted(gateway),
+              machine,
+              () -> faults.splitPromisesFromLeader(machine, gateway, leader));
+    };
   }
 
   private Fault drawServerFault(Server server) {

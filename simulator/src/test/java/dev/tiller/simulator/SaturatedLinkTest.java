@@ -89,11 +89,9 @@ class SaturatedLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N271: a lease of 5 s has no time for two faulty servers beside saturated links",
-      withExceptions = Violation.class)
   void shortestLeaseOutlastsAFaultyMinorityOnSaturatedLinks() {
-    // About two of three histories lose a lease, and a seed's history changes with the code.
+    // Without promises two of three histories lost a lease, and a seed's history changes with the
+    // code.
     for (long seed = 1; seed <= 24; seed++) {
       Cluster cluster = startClusterWithShortLeases(seed, 8_000_000);
       submitRandomJobs(cluster, 30);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
+import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.log.driver.CommittedEntry;
 import dev.tiller.server.log.driver.LogEnvironment.LogThread;
@@ -164,6 +165,16 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   @Override
   public void suspendDelivery() {
     raftLog.suspendDelivery();
+  }
+
+  @Override
+  public long getIncarnation() {
+    return raftLog.getIncarnation();
+  }
+
+  @Override
+  public Peer findPeer(int serverId) {
+    return raftLog.findPeer(serverId);
   }
 
   @Override

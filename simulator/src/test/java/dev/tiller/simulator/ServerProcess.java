@@ -39,6 +39,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   private final Cluster cluster;
   private final EventQueue events;
   private final Server server;
+  private final FloorChecker floorChecker;
   private final Map<Component, SimulatedThread> threads = new EnumMap<>(Component.class);
   private final Map<LogThread, SimulatedThread> logThreads = new EnumMap<>(LogThread.class);
   private final List<Predicate<PeerFrame>> droppedFrames = new ArrayList<>();
@@ -51,6 +52,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     this.cluster = cluster;
     this.events = cluster.events;
     this.server = server;
+    this.floorChecker = new FloorChecker(cluster, server);
     for (Component component : Component.values()) {
       threads.put(component, new SimulatedThread(events, server + "/" + component));
     }
@@ -186,6 +188,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
 
   @Override
   public void sendToPeer(int serverId, PeerMessage original) {
+    floorChecker.checkMessage(original);
     PeerMessage message = applyFilters(server.outboundFilters, original);
     if (message != null) {
       log.raftLog.sendMessage(serverId, message);

@@ -157,6 +157,8 @@ final class WorkerSocket implements GatewayConnector.Connection {
       }
       if (message.hasInputRequest()) {
         process.inputs.handleRequest(this, message.getInputRequest());
+      } else if (message.hasPromiseRequest()) {
+        process.node.getPromises().onRequest(this, message.getPromiseRequest());
       } else {
         process.node.getGateway().onMessage(this, message);
       }

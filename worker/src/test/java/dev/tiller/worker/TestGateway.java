@@ -242,7 +242,7 @@ public final class TestGateway implements AutoCloseable {
         logChunks.add(message.getLogChunk());
       }
       case INPUT_REQUEST, VOLUME_INVENTORY -> {}
-      case LEAVE, LAUNCH_REQUEST, PROBE, STANDBY, KIND_NOT_SET ->
+      case LEAVE, LAUNCH_REQUEST, PROBE, STANDBY, PROMISE_REQUEST, KIND_NOT_SET ->
           throw new AssertionError("unexpected message " + message);
     }
   }

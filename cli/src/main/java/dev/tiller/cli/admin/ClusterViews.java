@@ -28,6 +28,13 @@ final class ClusterViews {
                 "Leader",
                 status -> status.leaderId() == null ? "none" : "server " + status.leaderId())
             .addColumn(
+                "Leases",
+                status ->
+                    status.promisesRemaining() == null
+                        ? null
+                        : "running on promises, because no entry commits; tasks stop in %s"
+                            .formatted(status.promisesRemaining()))
+            .addColumn(
                 "Placements",
                 status ->
                     status.placementsHeld()

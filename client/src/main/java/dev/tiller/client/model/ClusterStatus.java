@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     ended
  * @param maxLease the {@code max_lease} of the latest leader, such as "5m"
  * @param criticalSites the sites whose loss would end the quorum now; null if there is none
+ * @param promisesRemaining while no entry commits and leases run on the voters' promises: the time
+ *     until the first of them ends, such as "250s"; otherwise null
  */
 public record ClusterStatus(
     int serverId,
@@ -30,4 +32,5 @@ public record ClusterStatus(
     @Nullable Integer repairCount,
     boolean placementsHeld,
     @Nullable String maxLease,
-    @Nullable List<String> criticalSites) {}
+    @Nullable List<String> criticalSites,
+    @Nullable String promisesRemaining) {}

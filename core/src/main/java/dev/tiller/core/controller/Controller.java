@@ -29,6 +29,7 @@ import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.jobs.repair.JobRepair;
+import dev.tiller.core.leases.ClearedAttestations;
 import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.leases.LeaseMonitor;
 import dev.tiller.core.leases.UnknownWorkers;
@@ -448,6 +449,11 @@ public final class Controller {
         placements.retryJob(write.getName());
       }
     }
+  }
+
+  /** See {@link LeaseMonitor#setClearedAttestations}. */
+  public void setClearedAttestations(ClearedAttestations cleared) {
+    leaseMonitor.setClearedAttestations(cleared);
   }
 
   public List<Long> getRequestedElapsedMillis() {

@@ -5,6 +5,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
@@ -69,13 +70,19 @@ public final class Epochs {
         Ints.max(
             maxLeaseMillis,
             state.getClusterInfo().getHoldMs(),
+            Promises.findLongestLimitMillis(state.getClusterInfo()),
             Restore.findLongestLeaseMillis(state));
-    return ForgottenVolumes.addIds(
-            state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, sequence)
-        .setEpochSequence(sequence)
-        .setGeneration(sequence)
-        .setHoldSequence(sequence)
-        .setHoldMs(holdMillis);
+    ClusterInfo.Builder info =
+        ForgottenVolumes.addIds(
+                state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, sequence)
+            .setEpochSequence(sequence)
+            .setGeneration(sequence)
+            .setHoldSequence(sequence)
+            .setHoldMs(holdMillis);
+    if (info.hasPromiseTerms()) {
+      PromiseTermChanges.addLostTerms(info, maxLeaseMillis);
+    }
+    return info;
   }
 
   /** Starts an unfinished hold anew, because another history may just have granted leases. */

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
-import java.util.TreeSet;
 
 /** The servers' attestations at one time, and the elapsed times that were asked of them. */
 final class LeaseAttestations {
@@ -25,9 +24,12 @@ final class LeaseAttestations {
   private final Int2ObjectMap<List<Attestation>> proofsByLease = new Int2ObjectOpenHashMap<>();
   private final Int2LongMap expiredSequencesByLease = new Int2LongOpenHashMap();
   private final Long2LongMap silentSequencesByTime = new Long2LongOpenHashMap();
-  private final SortedSet<Long> neededElapsedMillis = new TreeSet<>();
+  private final SortedSet<Long> neededElapsedMillis;
 
-  LeaseAttestations(ClusterInfo cluster, List<Attestation> attestations) {
+  /** Each query adds the elapsed time that it needs attested to {@code neededElapsedMillis}. */
+  LeaseAttestations(
+      ClusterInfo cluster, List<Attestation> attestations, SortedSet<Long> neededElapsedMillis) {
+    this.neededElapsedMillis = neededElapsedMillis;
     this.cluster = cluster;
     this.attestations =
         attestations.stream()
@@ -35,11 +37,6 @@ final class LeaseAttestations {
             .toList();
     getProof(Leases.MIN_LEASE_MILLIS);
     getProof(Leases.DEFAULT_LEASE_MILLIS);
-  }
-
-  /** Returns the elapsed times for which servers should send attestations next. */
-  List<Long> getNeededElapsedMillis() {
-    return List.copyOf(neededElapsedMillis);
   }
 
   /** Returns the newest sequence for which any server attests any time, or -1. */

@@ -29,14 +29,16 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlewedClocks;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerState.SlotPage;
-import dev.tiller.core.state.collections.IntTrie;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,21 +75,25 @@ public final class LeaseMonitor {
   private final long firstSequence;
   private int disconnectionCount;
   private List<Long> requestedElapsedMillis = List.of();
+  private final SortedSet<Long> neededElapsedMillis = new TreeSet<>();
+  private List<Attestation> latestAttestations = List.of();
+  private ClearedAttestations clearedAttestations = ClearedAttestations.NONE;
   private LeaseAttestations attestations =
-      new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of());
+      new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of(), neededElapsedMillis);
+  private LossEvidence losses;
+  private final RenewalQueue renewalQueue = new RenewalQueue();
   // Tasks start only on the current incarnation, so a worker stays here until its record changes.
   private final Int2ObjectMap<Worker> recordsWithoutRetiredTask = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<PendingDeadlines> deadlinesByWorker = new Int2ObjectOpenHashMap<>();
-  // Those of nextWorkerId, from its first page on.
+  // Those of the visited worker, from its first page on.
   private @Nullable PendingDeadlines collectedDeadlines;
   private long deadlinesClearedNanos;
   private long seenSurgeAfterChangeCount;
   private long lastScanNanos;
-  private IntTrie<WorkerState> scannedWorkers = IntTrie.empty();
-  private int unscannedCount;
-  private int nextWorkerId;
+  private IntList dueIds = IntList.of();
+  private int visitedCount;
   private long slotCursor = SlotPage.FIRST_CURSOR;
-  // The record of nextWorkerId at its first page, or null once a page may have had a retired task.
+  // The visited worker's record at its first page, or null once a page may have had a retired task.
   private @Nullable Worker recordWithoutRetiredTask;
 
   public LeaseMonitor(ProposedState proposed, JobQueue queue, ControllerCounters counters) {
@@ -95,6 +101,28 @@ public final class LeaseMonitor {
     this.queue = queue;
     this.counters = counters;
     this.firstSequence = proposed.getSequence();
+    this.losses = createLossEvidence();
+  }
+
+  /** The next scan records losses by {@code cleared}. */
+  public void setClearedAttestations(ClearedAttestations cleared) {
+    clearedAttestations = cleared;
+  }
+
+  private LossEvidence createLossEvidence() {
+    return new LossEvidence(
+        proposed.getState().getClusterInfo(),
+        latestAttestations,
+        clearedAttestations,
+        neededElapsedMillis);
+  }
+
+  /** The terms may have changed since the scan began. */
+  private LossEvidence getLosses() {
+    if (!losses.isFor(proposed.getState().getClusterInfo())) {
+      losses = createLossEvidence();
+    }
+    return losses;
   }
 
   /** Returns the elapsed times for which servers should send attestations. */
@@ -103,11 +131,11 @@ public final class LeaseMonitor {
   }
 
   public boolean isScanning() {
-    return unscannedCount > 0;
+    return visitedCount < dueIds.size();
   }
 
   public boolean isScanDue() {
-    return unscannedCount == 0
+    return !isScanning()
         && (lastScanNanos == 0 || proposed.getNowNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS);
   }
 
@@ -120,17 +148,20 @@ public final class LeaseMonitor {
       deadlinesClearedNanos = lastScanNanos;
       deadlinesByWorker.clear();
     }
-    requestedElapsedMillis = attestations.getNeededElapsedMillis();
+    requestedElapsedMillis = List.copyOf(neededElapsedMillis);
+    neededElapsedMillis.clear();
     ClusterInfo info = proposed.getState().getClusterInfo();
-    attestations = new LeaseAttestations(info, newAttestations);
+    latestAttestations = newAttestations;
+    attestations = new LeaseAttestations(info, newAttestations, neededElapsedMillis);
+    losses = createLossEvidence();
     // The lost history may have workers of any version.
     int holdMillis = SlewedClocks.getSlewedLeaseMillis(info.getHoldMs());
     if (holdMillis > 0 && attestations.isExpired(info.getHoldSequence(), holdMillis)) {
       Epochs.releaseHold(proposed);
     }
-    scannedWorkers = proposed.getState().getWorkers();
-    unscannedCount = scannedWorkers.size();
-    nextWorkerId = 0;
+    PromiseTermChanges.retireFormerTerms(proposed, attestations);
+    dueIds = renewalQueue.pollDueIds(proposed.getState(), attestations.getNewestSequence());
+    visitedCount = 0;
     disconnectionCount = 0;
   }
 
@@ -140,9 +171,10 @@ public final class LeaseMonitor {
     long workLimit = proposed.getWork() + WRITE_WORK_PER_STEP;
     while (budget > 0
         && proposed.getWork() < workLimit
-        && unscannedCount > 0
+        && isScanning()
         && !proposed.isEntryFull()) {
-      WorkerState worker = proposed.getState().findWorker(nextWorkerId);
+      int workerId = dueIds.getInt(visitedCount);
+      WorkerState worker = proposed.getState().findWorker(workerId);
       budget--;
       boolean isOverdue = worker != null && isOverdue(worker);
       if (worker != null && isOverdue) {
@@ -150,7 +182,7 @@ public final class LeaseMonitor {
       }
       if (!isOverdue && !deadlinesByWorker.isEmpty()) {
         // The deadlines would retain an old version of the worker's slots.
-        deadlinesByWorker.remove(nextWorkerId);
+        deadlinesByWorker.remove(workerId);
       }
       if (worker != null && (isOverdue ? !checkChangedSlots(worker) : mayHaveRetiredTask(worker))) {
         SlotPage page = worker.readSlotPage(slotCursor);
@@ -161,10 +193,27 @@ public final class LeaseMonitor {
         slotCursor = SlotPage.FIRST_CURSOR;
       }
       if (slotCursor == SlotPage.FIRST_CURSOR) {
-        unscannedCount -= scannedWorkers.get(nextWorkerId++) == null ? 0 : 1;
+        visitedCount++;
+        renewalQueue.addId(workerId, getNextVisitSequence(workerId));
       }
     }
-    return unscannedCount > 0;
+    return isScanning();
+  }
+
+  /**
+   * Returns the sequence whose attestation makes the worker due again. An incarnation that retires
+   * later has no earlier last renewal, and neither has a worker that later takes a free id.
+   */
+  private long getNextVisitSequence(int workerId) {
+    WorkerState worker = proposed.getState().findWorker(workerId);
+    if (worker == null) {
+      return proposed.getSequence();
+    } else if (isOverdue(worker) || mayHaveRetiredTask(worker)) {
+      return RenewalQueue.DUE;
+    }
+    return hasLease(worker)
+        ? proposed.getState().getRenewalSequence(workerId)
+        : proposed.getSequence();
   }
 
   /**
@@ -190,13 +239,13 @@ public final class LeaseMonitor {
   /** Returns false, and checks nothing, if all slots of the overdue worker need a check. */
   private boolean checkChangedSlots(WorkerState worker) {
     PendingDeadlines deadlines = deadlinesByWorker.get(worker.id());
-    if (deadlines == null || worker.isDeclaredOff()) {
+    if (deadlines == null || worker.isDeclaredOff() || hasGoneDown(worker)) {
       return false;
     }
     proposed.addWork(WORK_PER_SLOT);
     List<AssignedSlot> slots =
         deadlines.pollChangedSlots(
-            attestations, worker, proposed.getState().getRenewalSequence(worker.id()));
+            attestations, getLosses(), worker, proposed.getState().getRenewalSequence(worker.id()));
     if (slots != null && !slots.isEmpty()) {
       proposed.addWork((long) WORK_PER_SLOT * slots.size());
       expireWorker(worker, slots, deadlines);
@@ -254,6 +303,7 @@ public final class LeaseMonitor {
             .addPutWorkers(worker.worker().toBuilder().setDeclaredOff(true))
             .build());
     // The next scan ends the tasks of further pages.
+    renewalQueue.expediteId(worker.id());
     expireWorker(
         Objects.requireNonNull(proposed.getState().findWorker(worker.id())),
         worker.readSlotPage(SlotPage.FIRST_CURSOR).slots(),
@@ -263,6 +313,9 @@ public final class LeaseMonitor {
 
   /** Call it when decisions were discarded, which can bring back tasks that had ended. */
   public void forgetCheckedWorkers() {
+    renewalQueue.clear();
+    dueIds = IntList.of();
+    slotCursor = SlotPage.FIRST_CURSOR;
     recordsWithoutRetiredTask.clear();
     deadlinesByWorker.clear();
     collectedDeadlines = null;
@@ -272,7 +325,17 @@ public final class LeaseMonitor {
   private boolean isOverdue(WorkerState worker) {
     return worker.isDeclaredOff()
         || (proposed.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
-            && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0));
+            && hasLease(worker));
+  }
+
+  private static boolean hasLease(WorkerState worker) {
+    return worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0;
+  }
+
+  private boolean hasGoneDown(WorkerState worker) {
+    return worker.status() != Worker.Status.DOWN
+        && attestations.isExpired(
+            proposed.getState().getRenewalSequence(worker.id()), Leases.DEFAULT_LEASE_MILLIS);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -298,8 +361,7 @@ public final class LeaseMonitor {
     Transaction.Builder transaction = Transaction.newBuilder();
     Set<Attestation> proof = new LinkedHashSet<>();
     long renewalSequence = proposed.getState().getRenewalSequence(worker.id());
-    if (worker.status() != Worker.Status.DOWN
-        && deadlines.checkLease(attestations, renewalSequence, Leases.DEFAULT_LEASE_MILLIS)) {
+    if (hasGoneDown(worker)) {
       transaction.addPutWorkers(WorkerCommands.changeStatus(proposed, worker, Worker.Status.DOWN));
       proof.addAll(attestations.getProof(Leases.DEFAULT_LEASE_MILLIS));
       counters.expiredWorkers.increment();
@@ -388,9 +450,9 @@ public final class LeaseMonitor {
       if (worker.worker().getDeclaredOff()) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.WORKER_REMOVED).build());
       } else if (deadlines.checkLease(
-          attestations, proposed.getState().getRenewalSequence(task), leaseMillis)) {
+          getLosses(), proposed.getState().getRenewalSequence(task), leaseMillis)) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.LOST).build());
-        proof.addAll(attestations.getProof(leaseMillis));
+        getLosses().addProof(leaseMillis, proof, transaction);
       }
     }
     JobState job = proposed.getState().findJob(assigned.jobName());

@@ -31,10 +31,10 @@ final class PendingDeadlines {
     this.renewalSequence = renewalSequence;
   }
 
-  /** Records a lease, and returns whether it has run out. */
-  boolean checkLease(LeaseAttestations attestations, long sequence, int leaseMillis) {
+  /** Records a task's lease, and returns whether the task is dead. */
+  boolean checkLease(LossEvidence losses, long sequence, int leaseMillis) {
     leases.add(new Lease(sequence, leaseMillis));
-    return attestations.isExpired(sequence, leaseMillis);
+    return losses.isLost(sequence, leaseMillis);
   }
 
   /** Records a job's {@code surge_after}, and returns whether it has passed. */
@@ -49,10 +49,10 @@ final class PendingDeadlines {
    */
   @SuppressWarnings("ReferenceEquality")
   @Nullable List<AssignedSlot> pollChangedSlots(
-      LeaseAttestations attestations, WorkerState current, long sequence) {
+      LeaseAttestations attestations, LossEvidence losses, WorkerState current, long sequence) {
     if (current.worker() != worker.worker()
         || sequence != renewalSequence
-        || hasPassedDeadline(attestations)) {
+        || hasPassedDeadline(attestations, losses)) {
       return null;
     }
     List<AssignedSlot> changed = new ArrayList<>(0);
@@ -80,9 +80,9 @@ final class PendingDeadlines {
   }
 
   /** Asks {@code attestations} for each deadline, so that the servers keep attesting its time. */
-  private boolean hasPassedDeadline(LeaseAttestations attestations) {
+  private boolean hasPassedDeadline(LeaseAttestations attestations, LossEvidence losses) {
     for (Lease lease : leases) {
-      if (attestations.isExpired(lease.sequence(), lease.leaseMillis())) {
+      if (losses.isLost(lease.sequence(), lease.leaseMillis())) {
         return true;
       }
     }

@@ -32,6 +32,9 @@ public final class Capabilities {
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
   public static final String RAW_CLOCK = "raw_clock";
 
+  /** The supervisor extends leases on the voters' promises. No job requires it. */
+  public static final String PROMISES = "promises";
+
   // In a capability, each of these is followed by a dot and a name.
   public static final String HOST_VOLUME = "host_volume";
   public static final String USER = "user";
@@ -49,6 +52,7 @@ public final class Capabilities {
           INPUTS,
           PORT_MAPPING,
           PROCESS_LIMIT,
+          PROMISES,
           RAW_CLOCK,
           REGISTRY_SECRET,
           SLOT_VOLUMES,

@@ -27,6 +27,7 @@ public final class ReadBarriers {
   private long sentNanos;
   private long passedNanos;
   private long passedSentNanos;
+  private long passedSequence;
   private boolean passedOnce;
 
   public ReadBarriers(NodeContext context, CommandForwarder forwarder) {
@@ -69,6 +70,11 @@ public final class ReadBarriers {
     return passedSentNanos;
   }
 
+  /** Returns the entry that the leader proposed for the barrier that last passed, or 0. */
+  public long getPassedSequence() {
+    return passedSequence;
+  }
+
   private void sendBarrier() {
     List<Consumer<CommandResult>> readers = waiting;
     waiting = new ArrayList<>();
@@ -78,12 +84,13 @@ public final class ReadBarriers {
     forwarder.forwardCommand(
         BARRIER,
         acceptance,
-        (result, _) -> {
+        (result, sequence) -> {
           inFlightCount--;
           if (isPassed(result)) {
             passedOnce = true;
             passedNanos = context.readNanos();
             passedSentNanos = acceptance.nanos();
+            passedSequence = sequence;
           }
           readers.forEach(reader -> reader.accept(result));
           if (!waiting.isEmpty()) {

@@ -104,6 +104,9 @@ public final class Timeouts {
   /** A leader that applies no request for this long is replaced. */
   public static final long STALL_NANOS = 2 * RESPONSIVE_NANOS;
 
+  /** A voter promises once a request has waited this long. An ordinary failover is shorter. */
+  public static final long PROMISE_STALL_NANOS = RESPONSIVE_NANOS / 2;
+
   /** After several replaced leaders in a row, that timeout is this. */
   public static final long MAX_STALL_NANOS = 4 * STALL_NANOS;
 

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.PeerStatus;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,19 @@ public record NodeStatus(
 
   public boolean isServing() {
     return unavailableReason.isEmpty();
+  }
+
+  /**
+   * Returns the time until the first worker reaches the limit of its promises, unless no gateway
+   * passes promises on.
+   */
+  public OptionalLong findPromiseRemainingMillis() {
+    return servers.stream()
+        .filter(Server::responsive)
+        .map(Server::status)
+        .filter(status -> status != null && status.hasPromiseRemainingMs())
+        .mapToLong(PeerStatus::getPromiseRemainingMs)
+        .min();
   }
 
   public boolean isMember(int memberId) {

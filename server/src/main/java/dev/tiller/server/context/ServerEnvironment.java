@@ -20,7 +20,7 @@ public interface ServerEnvironment {
   enum Component {
     /** Apply, the controller and the peer protocol. */
     REPLICA,
-    /** Wakes the shards of the gateway that a new state concerns. */
+    /** Wakes the shards of the gateway that a new state concerns, and collects promises. */
     GATEWAY,
     /** Evaluations that are cheap. */
     PLANNER,

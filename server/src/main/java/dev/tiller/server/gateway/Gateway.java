@@ -13,6 +13,9 @@ import java.util.concurrent.Executor;
  * has all its sessions. Thread-safe. See journal/gateway-shards.md.
  */
 public final class Gateway {
+  /** The value of GatewayStatus.protocol_level. */
+  public static final int PROTOCOL_LEVEL = 1;
+
   /**
    * The server's view of the cluster.
    *

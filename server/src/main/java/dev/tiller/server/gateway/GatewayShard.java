@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * assignments and grants. Private methods run on the shard's executor; the others are thread-safe.
  */
 final class GatewayShard {
-  private static final int PROTOCOL_LEVEL = 1;
+
   private static final long SCAN_INTERVAL_NANOS = 1_000_000_000;
   private static final int MAX_PENDING_REPORTS = 65_536;
 
@@ -379,6 +379,7 @@ final class GatewayShard {
             .setSequence(session.sentSequence)
             .setPosition(Histories.getPosition(state))
             .setPrefersStandby(host.prefersOtherServers())
+            .setPromiseTerms(state.getClusterInfo().getPromiseTerms())
             .addAllFailedServerIds(view.failedServerIds());
     HistoryPosition contained =
         session.assignments.findContainedPosition(state, grant.getPosition());
@@ -397,7 +398,7 @@ final class GatewayShard {
             .setStatus(
                 GatewayStatus.newBuilder()
                     .setServerId(serverId)
-                    .setProtocolLevel(PROTOCOL_LEVEL)
+                    .setProtocolLevel(Gateway.PROTOCOL_LEVEL)
                     .setServing(view.serving())
                     .setPrefersStandby(host.prefersOtherServers())
                     .setWorkerCount(latestState.getWorkers().size())

@@ -6,9 +6,12 @@ import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.SealedEntry;
 import dev.tiller.core.leases.Epochs;
+import dev.tiller.core.leases.PromiseTermChanges;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.Member;
+import dev.tiller.core.model.ServerIdentity;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
@@ -20,6 +23,7 @@ import dev.tiller.protocol.wire.ForwardedCommands;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.protocol.wire.Plans;
+import dev.tiller.raft.model.Peer;
 import dev.tiller.server.admission.QueuedCommand;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.Timeouts;
@@ -29,6 +33,7 @@ import dev.tiller.server.context.ServerEnvironment.Stage;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -171,6 +176,8 @@ public final class Leadership {
     setTime();
     if (!proposed.isEntryFull()) {
       controller.recordClusterInfo(peers.getMembers(), getCommonFeatureLevel());
+      PromiseTermChanges.recordTerms(
+          proposed, listVoters(), context.environment().getMaxLeaseMillis());
       restartHoldIfDue();
       controller.handleTimers(attestations);
     }
@@ -178,6 +185,21 @@ public final class Leadership {
       proposeEntry();
     }
     roundTask.scheduleRun();
+  }
+
+  private List<ServerIdentity> listVoters() {
+    List<ServerIdentity> voters = new ArrayList<>();
+    for (Member member : peers.getMembers()) {
+      Peer peer = context.getLog().findPeer(member.getId());
+      if (member.getVoter() && peer != null) {
+        voters.add(
+            ServerIdentity.newBuilder()
+                .setId(peer.getId())
+                .setIncarnation(peer.getIncarnation())
+                .build());
+      }
+    }
+    return voters;
   }
 
   private void restartHoldIfDue() {

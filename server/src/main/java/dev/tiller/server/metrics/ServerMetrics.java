@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
@@ -159,6 +160,13 @@ public final class ServerMetrics implements AutoCloseable {
         "critical.sites",
         "Sites whose loss would end the quorum",
         () -> node.getStatus().listCriticalSites().size());
+    registerGauge(
+        "lease.promise.remaining.seconds",
+        "The time until tasks that run on the voters' promises stop; infinite if none does",
+        () -> {
+          OptionalLong millis = node.getStatus().findPromiseRemainingMillis();
+          return millis.isEmpty() ? Double.POSITIVE_INFINITY : millis.getAsLong() / 1e3;
+        });
     registerGauge(
         "applied.index",
         "The last log index that this server applied",

@@ -104,7 +104,10 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
       logRelay.onPeerRequest(serverId, message.getLogRequest());
     } else if (message.hasLogChunk()) {
       logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());
-    } else if (message.hasHealth() || peerBacklog.tryAdmit(message.getSerializedSize())) {
+    } else if (message.hasHealth()
+        || message.hasPromiseBatch()
+        || message.hasPromise()
+        || peerBacklog.tryAdmit(message.getSerializedSize())) {
       if (message.hasCommands()) {
         message
             .getCommands()

@@ -8,8 +8,10 @@ import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.WorkerMessage;
+import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.gateway.WorkerConnection;
 import dev.tiller.server.inputs.InputConnection;
 import dev.tiller.server.inputs.InputService;
@@ -54,6 +56,8 @@ record WorkerListener(
 
     /** Set by the first authorized frame, so that a revoked key displaces no connection. */
     private boolean admitted;
+
+    private @Nullable DeferredMessages deferred;
 
     private volatile boolean standby;
 
@@ -115,10 +119,15 @@ record WorkerListener(
 
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
+
       int frameBytes = frame.remaining();
       WorkerMessage message = WorkerMessage.parseFrom(frame);
       if (message.hasRegistration()) {
         incarnation = message.getRegistration().getIncarnation();
+      }
+      if (!admitted && !node.getStatus().isServing() && !isAuthorizedIn(node.getLocalState())) {
+        handleUnverified(message);
+        return;
       }
       if (!checkAuthorization()) {
         return;
@@ -127,6 +136,36 @@ record WorkerListener(
         admitted = true;
         connections.addConnection(getWorkerName(), connection);
       }
+      if (deferred != null) {
+        for (WorkerMessage earlier : deferred.getMessages()) {
+          handleMessage(earlier, earlier.getSerializedSize());
+        }
+        deferred = null;
+      }
+      handleMessage(message, frameBytes);
+    }
+
+    /**
+     * The state may lack the enrolment. The certificate alone suffices for promises, which reveal
+     * nothing, and extend only a lease that the worker already has.
+     */
+    private void handleUnverified(WorkerMessage message) throws IOException {
+      if (message.hasPromiseRequest()) {
+        node.getPromises().onRequest(this, message.getPromiseRequest());
+        return;
+      }
+      deferred = deferred == null ? new DeferredMessages() : deferred;
+      deferred.addMessage(message);
+      if (message.hasRegistration()) {
+        GatewayStatus.Builder status =
+            GatewayStatus.newBuilder()
+                .setServerId(node.getStatus().serverId())
+                .setProtocolLevel(Gateway.PROTOCOL_LEVEL);
+        sendToWorker(GatewayMessage.newBuilder().setStatus(status).build());
+      }
+    }
+
+    private void handleMessage(WorkerMessage message, int frameBytes) throws IOException {
       // A log chunk never waits for the gateway.
       if (!message.hasLogChunk() && !backlog.tryAdmit(frameBytes)) {
         throw new IOException(
@@ -140,6 +179,8 @@ record WorkerListener(
         logRelay.onChunk(connection.getPeer(), message.getLogChunk());
       } else if (message.hasInputRequest()) {
         inputs.onRequest(this, message.getInputRequest());
+      } else if (message.hasPromiseRequest()) {
+        node.getPromises().onRequest(this, message.getPromiseRequest());
       } else {
         node.getGateway().onMessage(this, message);
       }

@@ -1,5 +1,6 @@
 package dev.tiller.server.node;
 
+import com.google.common.primitives.Longs;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Member;
@@ -25,6 +26,8 @@ import dev.tiller.server.health.SlowExclusion;
 import dev.tiller.server.leader.AgeLimit;
 import dev.tiller.server.leader.Leadership;
 import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
+import dev.tiller.server.promises.PromiseCollector;
+import dev.tiller.server.promises.PromiseVoter;
 import dev.tiller.server.replica.DivergenceDetector;
 import dev.tiller.server.replica.Replica;
 import java.util.ArrayList;
@@ -50,6 +53,8 @@ final class PeerProtocol {
   private final ServiceMonitor monitor;
   private final LeaderStallDetector stallDetector;
   private final Attester attester;
+  private final PromiseVoter voter;
+  private final PromiseCollector promises;
   private final PeerMonitor health;
   private final FailoverTimer failoverTimer = new FailoverTimer();
   private final RenewalTimeout renewalTimeout = new RenewalTimeout();
@@ -85,7 +90,9 @@ final class PeerProtocol {
     this.stateBudgetBytes = StateBudget.computeBudgetBytes(context.environment().getHeapBytes());
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
-    this.attester = new Attester(context, peers, replica, monitor);
+    this.voter = new PromiseVoter(context);
+    this.promises = new PromiseCollector(context, this::listServerIds);
+    this.attester = new Attester(context, peers, replica, monitor, voter);
     this.health = health;
     this.tickNanos = nowNanos;
     this.statusNanos = nowNanos;
@@ -94,6 +101,18 @@ final class PeerProtocol {
         new LeaderStallDetector(context, peers, replica, forwarder, barriers, gateway, monitor);
     this.leaderActionNanos = nowNanos - Timeouts.RETRY_NANOS;
     this.nodeStatus = new NodeStatus(context.serverId(), 0, 0, false, false, "starting", List.of());
+  }
+
+  PromiseVoter getVoter() {
+    return voter;
+  }
+
+  PromiseCollector getPromises() {
+    return promises;
+  }
+
+  private List<Integer> listServerIds() {
+    return nodeStatus.servers().stream().map(server -> server.member().getId()).toList();
   }
 
   /** Thread-safe. */
@@ -249,7 +268,7 @@ final class PeerProtocol {
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {
       expireDelayedCommands();
-      leadership.handleTimers(() -> attester.collectAttestations(leadership));
+      leadership.handleTimers(() -> attester.prepareLeaseScan(leadership));
       leadership.getController().recordStateBudget(findSmallestBudgetBytes());
     }
     if (nowNanos - statusNanos < Timeouts.STATUS_INTERVAL_NANOS) {
@@ -263,6 +282,7 @@ final class PeerProtocol {
       forwarder.abandonMembershipCommands();
     }
     barriers.sendProbeIfDue(nowNanos);
+    updateVoter(nowNanos);
     updateLag(nowNanos);
     stallDetector.detectStall(health.getView(), nowNanos);
     broadcastStatus(nowNanos);
@@ -283,6 +303,20 @@ final class PeerProtocol {
         hasReachedPeers ? peerAppliedIndex : 0,
         getTimeouts().computeReplicaTimeoutNanos(Timeouts.MAX_LAG_NANOS),
         nowNanos);
+  }
+
+  private void updateVoter(long nowNanos) {
+    if (barriers.hasPassed()) {
+      voter.recordBarrier(barriers.getPassedSentNanos(), barriers.getPassedSequence());
+      // The next probe was due this long after the one that has passed.
+      long barrierNanos = nowNanos - barriers.getPassedSentNanos() - Timeouts.RESEND_NANOS;
+      voter.recordProgress(
+          nowNanos
+              - Longs.max(
+                  barrierNanos,
+                  forwarder.getBatchWaitNanos(nowNanos),
+                  gateway.getUngrantedNanos()));
+    }
   }
 
   private AdaptiveTimeouts getTimeouts() {
@@ -462,15 +496,16 @@ final class PeerProtocol {
     }
     Leadership leadership = replica.getLeadership();
     PeerTable.Peer leader = peers.findPeer(replica.getLeaderId());
+    promises.findRemainingMillis().ifPresent(status::setPromiseRemainingMs);
     if (leadership != null) {
+      attester.beginRound(leadership, status);
       status
           .setLeaderTerm(leadership.getTerm())
           .addAllRequestedElapsedMs(leadership.getController().getRequestedElapsedMillis())
           .setQueuedJobCount(leadership.getController().getQueuedJobCount())
           .setBlockedJobCount(leadership.getController().getBlockedJobCount());
     } else if (leader != null && leader.status != null) {
-      status.addAllAttestations(
-          attester.createAttestations(leader.status.getRequestedElapsedMsList()));
+      attester.answerLeader(leader.status, status);
     }
     return status.build();
   }

@@ -42,6 +42,7 @@ import dev.tiller.server.log.driver.ReplicatedLog;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.planning.PlannerService;
+import dev.tiller.server.promises.PromiseCollector;
 import dev.tiller.server.replica.ChangeLog;
 import dev.tiller.server.replica.Replica;
 import dev.tiller.server.replica.RevocationGuard;
@@ -164,6 +165,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
     if (log != null) {
       tickTask.scheduleRun();
       gateway.handleTimers();
+      getPromises().handleTimers();
     }
   }
 
@@ -389,6 +391,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return changeLog;
   }
 
+  public PromiseCollector getPromises() {
+    return protocol.getPromises();
+  }
+
   public Gateway getGateway() {
     return gateway;
   }
@@ -412,6 +418,13 @@ public final class ServerNode implements ReplicatedLog.Listener {
     } else if (message.hasLargeTransfer()) {
       if (peerId == context.serverId()) {
         health.recordOwnTransfer(message.getLargeTransfer().getEndNanos());
+      }
+    } else if (message.hasPromiseBatch()) {
+      protocol.getVoter().answerBatch(peerId, message.getPromiseBatch());
+    } else if (message.hasPromise()) {
+      // A server speaks only for itself.
+      if (message.getPromise().getVoter().getId() == peerId) {
+        getPromises().onPromise(message.getPromise());
       }
     } else if (message.hasUnrevokedTokens()) {
       if (getStatus().isMember(peerId)) {

@@ -56,6 +56,7 @@ public final class Agent {
   private final AssignmentReceiver assignments;
   private final RenewalLog renewals;
   private final TaskTable tasks;
+  private final PromiseRequester promises;
   private final InputTable inputs;
   private final VolumeTable volumes;
   private final FollowedHistory history;
@@ -112,6 +113,7 @@ public final class Agent {
     this.tasks = new TaskTable(driver, inputs, volumes);
     this.links =
         new GatewayLinks(config, historyStore, loop, random, connector, new LinkListener());
+    this.promises = new PromiseRequester(loop, driver, links, tasks);
     this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
     this.earlierResults = new EarlierResults(driver, hedger);
     this.history = new FollowedHistory(historyStore, links::updateStandbys);
@@ -131,6 +133,7 @@ public final class Agent {
     closed = true;
     links.close();
     fetcher.cancelTimer();
+    promises.cancelTimer();
     cancelGrantTimer();
     cancelRenewalTimer();
   }
@@ -232,7 +235,8 @@ public final class Agent {
       links.updateStandbys();
     }
     leaseStartNanos = renewals.getSentNanos(requestId);
-    driver.extendLeases(leaseStartNanos);
+    driver.extendLeases(leaseStartNanos, renewals.getTerms(requestId));
+    promises.recordGrant(leaseStartNanos, renewals.getTerms(requestId));
     tasks.queueReportsSentBefore(requestId);
     if (exiting) {
       sendReports();
@@ -268,6 +272,7 @@ public final class Agent {
     reconciling = false;
     sendReports();
     fetcher.updateTimer();
+    promises.updateTimer();
     // Only a grant's position is known to be no older than the files that the tasks have.
     InputRequest.Builder request = hasJoined() ? inputs.pollRequest() : null;
     if (request != null) {
@@ -387,7 +392,9 @@ public final class Agent {
     // Until the first grant, the tasks run on the lease of an earlier agent.
     long startNanos =
         hasJoined() ? leaseStartNanos : driver.findLeaseStartNanos().orElse(leaseStartNanos);
-    long headroomNanos = tasks.findLeaseHeadroomNanos(loop.readRawNanos() - startNanos);
+    long headroomNanos =
+        tasks.findLeaseHeadroomNanos(
+            loop.readRawNanos() - startNanos, promises.getRemainingNanos());
     return Math.min(waitNanos, Math.max(floorNanos, headroomNanos / MIN_WAITS_PER_HEADROOM));
   }
 
@@ -433,6 +440,7 @@ public final class Agent {
     @Override
     public void onPrimaryChanged() {
       cancelGrantTimer();
+      promises.recordNewPrimary();
       hedger.replaceRequests(this::resendRequests);
     }
 
@@ -471,6 +479,7 @@ public final class Agent {
         case ASSIGNMENT -> assignments.recordAssignment(link, message.getAssignment());
         case LAUNCHES -> assignments.recordLaunches(link, message.getLaunches());
         case GRANT -> recordGrant(link, message.getGrant());
+        case PROMISED -> promises.recordPromises(link, message.getPromised());
         case REPORTS_APPLIED -> {
           earlierResults.recordReportsApplied(message.getReportsApplied().getRequestId());
           hedger.recordReportsApplied(link, message.getReportsApplied().getRequestId());
@@ -484,6 +493,11 @@ public final class Agent {
         // A newer server may send kinds that this agent does not know.
         case STATUS, TAKEOVER, CONNECTION_LIMIT, KIND_NOT_SET -> {}
       }
+    }
+
+    @Override
+    public boolean hasRecentPromises() {
+      return promises.hasRecentPromises();
     }
 
     @Override

@@ -44,6 +44,9 @@ final class GatewayLinks {
 
     void onClosed(GatewayLink link);
 
+    /** Returns whether a majority of the voters has just reported that no entry commits. */
+    boolean hasRecentPromises();
+
     /** Returns the worker's position and version, if it can apply a standby's assignments. */
     Standby.Builder createStandby();
   }
@@ -244,12 +247,16 @@ final class GatewayLinks {
     updateLinks();
   }
 
-  /** If grants arrive late through two gateways, handshakes would only slow the cluster further. */
+  /**
+   * If grants arrive late through two gateways, or promises instead, handshakes would only slow the
+   * cluster further.
+   */
   private boolean isClusterSlow() {
-    return !standbys.isEmpty()
-        && lateGrantNanos.isPresent()
-        && loop.readNanos() - lateGrantNanos.getAsLong()
-            < listener.limitWaitNanos(2 * listener.getRenewalIntervalNanos(), 0);
+    return listener.hasRecentPromises()
+        || (!standbys.isEmpty()
+            && lateGrantNanos.isPresent()
+            && loop.readNanos() - lateGrantNanos.getAsLong()
+                < listener.limitWaitNanos(2 * listener.getRenewalIntervalNanos(), 0));
   }
 
   /** See {@link Standbys#suspectLinks}. */
@@ -329,21 +336,25 @@ final class GatewayLinks {
         || standbys.countLinks(standby -> standby.getServerId() == gateway.serverId) > 0;
   }
 
-  /** A candidate that is not serving and has no vacancy to fill stays open until its timeout. */
+  /**
+   * A candidate that is not serving and has no vacancy to fill stays open until its timeout, unless
+   * the worker needs it for promises, because a standby is silent while grants are overdue.
+   */
   private void adoptCandidate(GatewayLink link) {
     if (isLinked(link.gateway)) {
       link.onClosed("already connected to server " + link.getServerId());
       return;
     }
     boolean hasVacancy = primary == null || standbys.size() < getTargetStandbyCount();
-    if (!hasVacancy && !link.isServing()) {
+    Need need = findNeed();
+    GatewayLink silent = need.isUrgent() && !link.isServing() ? standbys.findSilent() : null;
+    if (!hasVacancy && !link.isServing() && silent == null) {
       return;
     }
-    Need need = findNeed();
     attempts.completeAttempt(link, need);
     reportedUnreachable = false;
     if (!hasVacancy && !standbys.isEmpty()) {
-      GatewayLink worst = standbys.findWorst();
+      GatewayLink worst = silent == null ? standbys.findWorst() : silent;
       if (need != Need.NONE) {
         worst.gateway.recordFailure();
       }

@@ -1,5 +1,6 @@
 package dev.tiller.worker.agent;
 
+import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.protocol.wire.Grant;
 import java.util.Arrays;
 
@@ -11,8 +12,10 @@ final class RenewalLog {
 
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] grantedVersions = new long[CAPACITY];
+  private final PromiseTerms[] grantedTerms = new PromiseTerms[CAPACITY];
   private long lastRequestId;
   private long lastHonoredRequestId;
+  private PromiseTerms lastTerms = PromiseTerms.getDefaultInstance();
 
   /**
    * Request ids start at the clock's value, so that a grant for an earlier agent of the incarnation
@@ -36,6 +39,9 @@ final class RenewalLog {
     long requestId = grant.getRequestId();
     if (requestId <= lastRequestId && requestId > lastRequestId - CAPACITY) {
       grantedVersions[toIndex(requestId)] = grant.getAssignmentVersion();
+      // The terms rarely change, so one copy serves all requests.
+      lastTerms = lastTerms.equals(grant.getPromiseTerms()) ? lastTerms : grant.getPromiseTerms();
+      grantedTerms[toIndex(requestId)] = lastTerms;
     }
   }
 
@@ -58,6 +64,11 @@ final class RenewalLog {
 
   long getSentNanos(long requestId) {
     return sentNanos[toIndex(requestId)];
+  }
+
+  /** {@code requestId} must have been granted. */
+  PromiseTerms getTerms(long requestId) {
+    return grantedTerms[toIndex(requestId)];
   }
 
   long getLastRequestId() {

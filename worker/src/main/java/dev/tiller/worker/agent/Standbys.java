@@ -81,6 +81,11 @@ final class Standbys implements Iterable<GatewayLink> {
     return Collections.max(links, retentionOrder);
   }
 
+  /** Returns a link that has not answered its latest request for a status. */
+  @Nullable GatewayLink findSilent() {
+    return links.stream().filter(GatewayLink::isAwaitingStatus).findFirst().orElse(null);
+  }
+
   /** Returns the best first. */
   List<Integer> listServerIds() {
     return links.stream().sorted(preference).map(GatewayLink::getServerId).toList();

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import dev.tiller.core.model.CheckFailure;
+import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.Assignment;
@@ -360,12 +362,17 @@ final class TaskTable {
    * Returns about how long it is until a running task gets the stop signal for its lease, or
    * Long.MAX_VALUE if no task can still be saved.
    */
-  long findLeaseHeadroomNanos(long leaseAgeNanos) {
+  long findLeaseHeadroomNanos(long leaseAgeNanos, long promisedNanos) {
     long shortestNanos = Long.MAX_VALUE;
     for (TrackedTask task : tasks) {
       long leaseNanos = MILLISECONDS.toNanos(task.launch.getTemplate().getLeaseMs());
-      if (task.phase == Phase.STARTED && leaseAgeNanos < leaseNanos) {
-        shortestNanos = Math.min(shortestNanos, Math.max(0, leaseNanos * 4 / 5 - leaseAgeNanos));
+      if (task.phase == Phase.STARTED && (leaseAgeNanos < leaseNanos || promisedNanos > 0)) {
+        long promisedHeadroomNanos =
+            promisedNanos - MILLISECONDS.toNanos(Promises.PROMISE_MILLIS) / 5;
+        shortestNanos =
+            Math.min(
+                shortestNanos,
+                Longs.max(0, leaseNanos * 4 / 5 - leaseAgeNanos, promisedHeadroomNanos));
       }
     }
     return shortestNanos;

@@ -1,6 +1,7 @@
 package dev.tiller.worker.driver;
 
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -31,12 +32,29 @@ public interface Driver {
 
   /**
    * Moves each task's deadline to {@code renewalSentNanos} plus its lease, if that is later. The
-   * time is that of {@link EventLoop#readRawNanos}.
+   * time is that of {@link EventLoop#readRawNanos}. The grant's {@code terms} are only retained.
    */
-  void extendLeases(long renewalSentNanos);
+  void extendLeases(long renewalSentNanos, PromiseTerms terms);
+
+  /** For a grant without terms. */
+  default void extendLeases(long renewalSentNanos) {
+    extendLeases(renewalSentNanos, PromiseTerms.getDefaultInstance());
+  }
+
+  /** Returns false for a supervisor of release 0.3.0, which lacks {@link #extendOnPromises}. */
+  boolean acceptsPromises();
+
+  /**
+   * Moves the deadline of each task to {@code promisedUntilNanos}, if that is later and the
+   * deadline has not passed. No task starts on it.
+   */
+  void extendOnPromises(long promisedUntilNanos);
 
   /** Returns the latest time that an earlier agent passed to {@link #extendLeases}, if known. */
   OptionalLong findLeaseStartNanos();
+
+  /** Returns the terms that came with {@link #findLeaseStartNanos}. */
+  PromiseTerms getPromiseTerms();
 
   /** Starts the task unless it is retained already. At least one report follows. */
   void startTask(TaskLaunch launch);

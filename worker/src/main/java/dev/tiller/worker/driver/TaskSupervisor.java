@@ -7,6 +7,8 @@ import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.PromiseTerms;
+import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -54,6 +56,8 @@ public final class TaskSupervisor implements Driver {
   /** No rendering has this character, so the next agent finds the task stale too. */
   private static final String OUTDATED_CONTENT = "\0";
 
+  private static final long PROMISE_NANOS = MILLISECONDS.toNanos(Promises.PROMISE_MILLIS);
+
   private final EventLoop loop;
   private final TaskRuntime runtime;
   private final Executor reportExecutor;
@@ -67,10 +71,12 @@ public final class TaskSupervisor implements Driver {
 
   private Consumer<TaskReport> listener = _ -> {};
   private boolean hasLease;
+  private PromiseTerms promiseTerms = PromiseTerms.getDefaultInstance();
   private @Nullable Timer leaseTimer;
 
   // On the raw clock.
   private long leaseStartNanos;
+  private long promisedUntilNanos;
   private long leaseTimerNanos;
 
   public TaskSupervisor(EventLoop loop, TaskRuntime runtime) {
@@ -84,6 +90,7 @@ public final class TaskSupervisor implements Driver {
     this.reportExecutor = reportExecutor;
     this.loop = loop;
     this.runtime = runtime;
+    this.promisedUntilNanos = loop.readRawNanos();
   }
 
   @Override
@@ -101,16 +108,39 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
-  public void extendLeases(long renewalSentNanos) {
+  public void extendLeases(long renewalSentNanos, PromiseTerms terms) {
     if (!hasLease || renewalSentNanos - leaseStartNanos > 0) {
       hasLease = true;
       leaseStartNanos = renewalSentNanos;
+      promiseTerms = terms;
       updateWatchdog();
       if (!processesAwaitingGrant.isEmpty()) {
         List.copyOf(processesAwaitingGrant.values())
             .forEach(process -> process.recordGrant(renewalSentNanos));
       }
     }
+  }
+
+  @Override
+  public boolean acceptsPromises() {
+    return true;
+  }
+
+  @Override
+  public void extendOnPromises(long untilNanos) {
+    // Unlike a grant, a promise does not prove that an overdue task is still assigned.
+    List.copyOf(tasks.values()).forEach(SupervisedTask::killIfOverdue);
+    promisedUntilNanos = getLaterNanos(promisedUntilNanos, untilNanos);
+    updateWatchdog();
+  }
+
+  @Override
+  public PromiseTerms getPromiseTerms() {
+    return promiseTerms;
+  }
+
+  private static long getLaterNanos(long firstNanos, long secondNanos) {
+    return firstNanos - secondNanos > 0 ? firstNanos : secondNanos;
   }
 
   @Override
@@ -200,7 +230,8 @@ public final class TaskSupervisor implements Driver {
     } else {
       long nowNanos = loop.readNanos();
       long leaseNanos = MILLISECONDS.toNanos(liveTaskCountByLeaseMs.firstIntKey());
-      long remainingNanos = Math.max(0, leaseStartNanos + leaseNanos - loop.readRawNanos());
+      long deadlineNanos = getLaterNanos(leaseStartNanos + leaseNanos, promisedUntilNanos);
+      long remainingNanos = Math.max(0, deadlineNanos - loop.readRawNanos());
       long slewedNanos = Leases.subtractMaxSlew(remainingNanos + MAX_WATCHDOG_DELAY_NANOS);
       runtime.armWatchdog(nowNanos + Math.min(remainingNanos, slewedNanos));
     }
@@ -221,12 +252,14 @@ public final class TaskSupervisor implements Driver {
             delayNanos > MAX_EXACT_DELAY_NANOS ? delayNanos / 2 : delayNanos, this::enforceLeases);
   }
 
-  private long computeKillNanos(long leaseNanos) {
+  /**
+   * Returns the time of SIGKILL for a lease or promise of {@code leaseNanos} that ends at {@code
+   * endNanos}.
+   */
+  private long computeKillNanos(long endNanos, long leaseNanos) {
     long marginNanos =
         Math.min(KILL_MARGIN_PER_TASK_NANOS * tasks.size(), leaseNanos / KILL_MARGIN_LEASE_DIVISOR);
-    return leaseStartNanos
-        + leaseNanos
-        - Math.clamp(marginNanos, MIN_KILL_MARGIN_NANOS, MAX_KILL_MARGIN_NANOS);
+    return endNanos - Math.clamp(marginNanos, MIN_KILL_MARGIN_NANOS, MAX_KILL_MARGIN_NANOS);
   }
 
   private void enforceLeases() {
@@ -263,7 +296,7 @@ public final class TaskSupervisor implements Driver {
     }
 
     void start() {
-      if (!hasLease || loop.readRawNanos() - getStopSignalNanos() >= 0) {
+      if (!hasLease || loop.readRawNanos() - getGrantedStopSignalNanos() >= 0) {
         onExited(StopReason.LEASE_EXPIRED, 0, "the lease ran out before the task started");
         return;
       }
@@ -271,7 +304,8 @@ public final class TaskSupervisor implements Driver {
       // One more task can widen the kill margin of all the others.
       long shortestNanos = MILLISECONDS.toNanos(liveTaskCountByLeaseMs.firstIntKey());
       scheduleLeaseCheck(
-          computeKillNanos(shortestNanos) - shortestNanos / STOP_SIGNAL_LEASE_DIVISOR);
+          computeKillNanos(leaseStartNanos + shortestNanos, shortestNanos)
+              - shortestNanos / STOP_SIGNAL_LEASE_DIVISOR);
       process =
           launch.hasRestart()
               ? new RestartingProcess(loop, runtime, launch, this)
@@ -316,6 +350,12 @@ public final class TaskSupervisor implements Driver {
         healthMonitor = new HealthMonitor(loop, launch, process, this, isRestart);
       }
       publishReport(TaskReport.newBuilder().setHealthy(healthy));
+    }
+
+    void killIfOverdue() {
+      if (live && loop.readRawNanos() - getKillNanos() >= 0) {
+        killProcess(StopReason.LEASE_EXPIRED);
+      }
     }
 
     @Override
@@ -505,12 +545,23 @@ public final class TaskSupervisor implements Driver {
     }
 
     private long getKillNanos() {
-      return computeKillNanos(getLeaseNanos());
+      return getLaterNanos(
+          computeKillNanos(leaseStartNanos + getLeaseNanos(), getLeaseNanos()),
+          computeKillNanos(promisedUntilNanos, PROMISE_NANOS));
     }
 
     private long getStopSignalNanos() {
-      return getKillNanos()
-          - Math.min(getStopTimeoutNanos(), getLeaseNanos() / STOP_SIGNAL_LEASE_DIVISOR);
+      return getLaterNanos(
+          getGrantedStopSignalNanos(), computeStopSignalNanos(promisedUntilNanos, PROMISE_NANOS));
+    }
+
+    private long getGrantedStopSignalNanos() {
+      return computeStopSignalNanos(leaseStartNanos + getLeaseNanos(), getLeaseNanos());
+    }
+
+    private long computeStopSignalNanos(long endNanos, long leaseNanos) {
+      return computeKillNanos(endNanos, leaseNanos)
+          - Math.min(getStopTimeoutNanos(), leaseNanos / STOP_SIGNAL_LEASE_DIVISOR);
     }
   }
 }

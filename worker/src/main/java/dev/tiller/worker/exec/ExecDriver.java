@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.LogChunk;
@@ -280,15 +281,39 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   @Override
-  public void extendLeases(long renewalSentNanos) {
+  public void extendLeases(long renewalSentNanos, PromiseTerms terms) {
     if (unansweredExtensionCount.getAndIncrement() >= MAX_UNANSWERED_EXTENSIONS
         && System.nanoTime() - lastEventNanos > MAX_SILENCE.toNanos()) {
       logger.error("the supervisor left {} lease extensions unanswered", unansweredExtensionCount);
       close();
     }
-    // A burst of large starts must not delay it, but it must not cover a task that is to be killed.
+    sendExtension(
+        SupervisorRequest.newBuilder()
+            .setExtendLeasesRawNanos(renewalSentNanos)
+            .setPromiseTerms(terms));
+  }
+
+  @Override
+  public boolean acceptsPromises() {
+    return getSupervisorFeatures().contains(Capabilities.PROMISES);
+  }
+
+  @Override
+  public void extendOnPromises(long promisedUntilNanos) {
+    sendExtension(SupervisorRequest.newBuilder().setPromisedUntilRawNanos(promisedUntilNanos));
+  }
+
+  @Override
+  public PromiseTerms getPromiseTerms() {
+    return attached.getPromiseTerms();
+  }
+
+  /**
+   * A burst of large starts must not delay it, but it must not cover a task that is to be killed.
+   */
+  private void sendExtension(SupervisorRequest.Builder extension) {
     channel.sendAhead(
-        SupervisorRequest.newBuilder().setExtendLeasesRawNanos(renewalSentNanos).build(),
+        extension.build(),
         queued ->
             queued instanceof SupervisorRequest request
                 && (request.hasStartTask()

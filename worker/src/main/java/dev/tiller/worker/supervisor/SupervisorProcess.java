@@ -216,7 +216,8 @@ public final class SupervisorProcess implements TaskRuntime {
   private void handleRequest(MessageChannel<SupervisorRequest> channel, SupervisorRequest request) {
     switch (request.getKindCase()) {
       case ATTACH -> attachAgent(channel, request.getAttach());
-      case EXTEND_LEASES_RAW_NANOS -> extendLeases(request.getExtendLeasesRawNanos());
+      case EXTEND_LEASES_RAW_NANOS -> extendLeases(request);
+      case PROMISED_UNTIL_RAW_NANOS -> tasks.extendOnPromises(request.getPromisedUntilRawNanos());
       case START_TASK -> {
         if (request.hasRejection()) {
           tasks.rejectTask(request.getStartTask(), request.getRejection());
@@ -263,8 +264,8 @@ public final class SupervisorProcess implements TaskRuntime {
     }
   }
 
-  private void extendLeases(long renewalSentNanos) {
-    tasks.extendLeases(renewalSentNanos);
+  private void extendLeases(SupervisorRequest request) {
+    tasks.extendLeases(request.getExtendLeasesRawNanos(), request.getPromiseTerms());
     sendEvent(SupervisorEvent.newBuilder().setLeasesExtended(true));
   }
 
@@ -290,6 +291,7 @@ public final class SupervisorProcess implements TaskRuntime {
             .setIncarnation(incarnation)
             .setVersion(VERSION)
             .setCaPublicKey(caPublicKey)
+            .setPromiseTerms(tasks.getPromiseTerms())
             .addAllFeatures(Capabilities.FEATURES);
     tasks.findLeaseStartNanos().ifPresent(attached::setLeaseStartNanos);
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));

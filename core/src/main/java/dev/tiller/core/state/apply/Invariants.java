@@ -3,6 +3,7 @@ package dev.tiller.core.state.apply;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -83,6 +84,17 @@ final class Invariants {
           task.getWorkerId(),
           state.getRenewalSequence(task),
           task.getLeaseMs());
+      checkClearance(state, transaction, task);
+    }
+  }
+
+  private static void checkClearance(ClusterState state, Transaction transaction, Task task) {
+    if (!Promises.isCleared(
+        state.getClusterInfo(),
+        transaction.getAttestationsList(),
+        transaction.getClearanceRound())) {
+      throw new InvariantViolationException(
+          "taskId=%d may run on promises: no majority has cleared its loss", task.getId());
     }
   }
 

@@ -118,6 +118,20 @@ public final class IntTrie<V> {
     return new IntTrie<>(writePath(node, shared, newShift, key, value), newShift, newSize);
   }
 
+  /** Returns the highest key, or -1. */
+  public int findLastKey() {
+    if (size == 0) {
+      return -1;
+    }
+    @Nullable Object[] node = root;
+    int key = 0;
+    for (int level = shift; level > 0; level -= BITS) {
+      key |= (node.length - 1) << level;
+      node = asNode(node[node.length - 1]);
+    }
+    return key | (node.length - 1);
+  }
+
   /** Visits the values in key order. */
   public void forEach(Consumer<? super V> action) {
     visitValues(root, shift, action);

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** Renders the cluster's status and its repairs. */
 public final class ClusterViews {
@@ -37,6 +38,7 @@ public final class ClusterViews {
     List<WorkerState> workers = state.getWorkers().toList();
     int maxLeaseMillis = state.getClusterInfo().getMaxLeaseMs();
     List<String> criticalSites = node.listCriticalSites();
+    OptionalLong promisedMillis = node.findPromiseRemainingMillis();
     boolean known = linearizable || isRecent;
     return new ClusterStatus(
         node.serverId(),
@@ -57,7 +59,10 @@ public final class ClusterViews {
         known ? state.getIncidents().size() : null,
         state.getClusterInfo().getHoldMs() > 0,
         maxLeaseMillis == 0 ? null : Units.formatDuration(maxLeaseMillis),
-        criticalSites.isEmpty() ? null : criticalSites);
+        criticalSites.isEmpty() ? null : criticalSites,
+        promisedMillis.isEmpty()
+            ? null
+            : Units.formatDuration(promisedMillis.getAsLong() / 1000 * 1000));
   }
 
   public static Repair renderRepair(Incident incident) {

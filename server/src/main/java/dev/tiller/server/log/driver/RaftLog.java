@@ -176,7 +176,12 @@ public final class RaftLog implements ReplicatedLog {
     return directory.isKnown(peer);
   }
 
-  /** Returns the server that {@code serverId} stands for, or null. */
+  @Override
+  public long getIncarnation() {
+    return options.self().getIncarnation();
+  }
+
+  @Override
   public @Nullable Peer findPeer(int serverId) {
     return directory.findPeer(serverId);
   }

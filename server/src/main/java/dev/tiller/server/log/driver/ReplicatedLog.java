@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
+import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.log.storage.SnapshotContent;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consensus log of opaque entries. Methods never block, and are thread-safe unless they name a
@@ -83,6 +85,12 @@ public interface ReplicatedLog {
   void suspendDelivery();
 
   LogStatus getStatus();
+
+  /** Returns the incarnation of this server's directory. Thread-safe. */
+  long getIncarnation();
+
+  /** Returns the server that {@code serverId} stands for, or null. Thread-safe. */
+  @Nullable Peer findPeer(int serverId);
 
   /**
    * The state of the local log.

@@ -1,0 +1,20 @@
+package dev.tiller.core.leases;
+
+import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.ClearanceRound;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.Promises;
+import java.util.List;
+
+/**
+ * Attestations that the leader had fixed before the voters gave the clearances of {@code round}.
+ */
+public record ClearedAttestations(List<Attestation> attestations, ClearanceRound round) {
+  public static final ClearedAttestations NONE =
+      new ClearedAttestations(List.of(), ClearanceRound.getDefaultInstance());
+
+  /** Returns whether the clearances suffice for the terms of {@code cluster}. */
+  public boolean isSufficient(ClusterInfo cluster) {
+    return Promises.isCleared(cluster, attestations, round);
+  }
+}

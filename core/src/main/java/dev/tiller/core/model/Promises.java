@@ -1,0 +1,68 @@
+package dev.tiller.core.model;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The rules by which voters extend leases while no entry commits, and by which they later confirm
+ * that those extensions have ended. See journal/lease-promises.md.
+ */
+public final class Promises {
+  /** How long a promise lasts. It is a constant of feature level 4. */
+  public static final int PROMISE_MILLIS = 10_000;
+
+  /** A change of the voters can postpone losses for as long as the limit. */
+  public static final int MAX_LIMIT_MILLIS = 3_600_000;
+
+  private Promises() {}
+
+  /** Returns for how long after a grant promises may extend it. */
+  public static int getLimitMillis(int maxLeaseMillis) {
+    return Math.min(maxLeaseMillis, MAX_LIMIT_MILLIS);
+  }
+
+  /** Returns the longest limit under which a worker may count promises, or 0. */
+  public static int findLongestLimitMillis(ClusterInfo cluster) {
+    return cluster.getFormerPromiseTermsList().stream()
+        .mapToInt(former -> former.getTerms().getLimitMs())
+        .reduce(cluster.getPromiseTerms().getLimitMs(), Math::max);
+  }
+
+  /** Returns whether {@code includesVoter} holds for more than half of the voters. */
+  public static boolean isMajority(PromiseTerms terms, Predicate<ServerIdentity> includesVoter) {
+    int includedCount = 0;
+    for (int index = 0; index < terms.getVotersCount(); index++) {
+      includedCount += includesVoter.test(terms.getVoters(index)) ? 1 : 0;
+    }
+    return includedCount * 2 > terms.getVotersCount();
+  }
+
+  /**
+   * Returns whether no worker ran a task on promises when the leader fixed {@code attestations},
+   * which it did before it asked for the clearances of {@code round}.
+   */
+  public static boolean isCleared(
+      ClusterInfo cluster, List<Attestation> attestations, ClearanceRound round) {
+    if (!cluster.hasPromiseTerms()) {
+      return true;
+    }
+    List<ServerIdentity> clearingVoters =
+        round.getClearancesList().stream()
+            .filter(clearance -> hasPromiseEnded(cluster, attestations, clearance))
+            .map(Clearance::getVoter)
+            .toList();
+    boolean isAfterRetirement = round.getSequence() >= cluster.getTermsRetirementSequence();
+    boolean isClearedByFormerVoters =
+        cluster.getFormerPromiseTermsList().stream()
+            .allMatch(former -> isMajority(former.getTerms(), clearingVoters::contains));
+    return isAfterRetirement
+        && isClearedByFormerVoters
+        && isMajority(cluster.getPromiseTerms(), clearingVoters::contains);
+  }
+
+  private static boolean hasPromiseEnded(
+      ClusterInfo cluster, List<Attestation> attestations, Clearance clearance) {
+    long floorSequence = clearance.getFloorSequence();
+    return Leases.isExpiryAttested(cluster, attestations, floorSequence, PROMISE_MILLIS);
+  }
+}
