@@ -11,8 +11,11 @@ import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.RetiredIncarnation;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Token;
@@ -55,6 +58,8 @@ public final class ClusterState {
   public long slotGrowthBytes;
   public long systemSlotChargeBytes;
   public StringMap<NamespaceCharge> namespaceCharges = StringMap.createEmpty();
+  // Derived; see hasShortLeaseTask.
+  public int shortLeaseTaskCount;
   public IntTrie<WorkerState> workers = IntTrie.empty();
   // Replaced whenever workers changes, except in the tasks of a worker that is not draining.
   private Object workerRecordsVersion = new Object();
@@ -88,6 +93,7 @@ public final class ClusterState {
     slotGrowthBytes = source.slotGrowthBytes;
     systemSlotChargeBytes = source.systemSlotChargeBytes;
     namespaceCharges = source.namespaceCharges;
+    shortLeaseTaskCount = source.shortLeaseTaskCount;
     workers = source.workers;
     workerRecordsVersion = source.workerRecordsVersion;
     workerIdsByName = source.workerIdsByName;
@@ -266,6 +272,11 @@ public final class ClusterState {
     return getRenewalSequence(task.getWorkerId());
   }
 
+  /** Returns whether a live task's lease is too short to outlast two leaders' stall timeouts. */
+  public boolean hasShortLeaseTask() {
+    return shortLeaseTaskCount > 0;
+  }
+
   /** Returns the token without the namespaces that were deleted, or null if it is revoked. */
   public @Nullable Token findToken(String hash) {
     Token stored = findStoredToken(hash);
@@ -394,9 +405,24 @@ public final class ClusterState {
     writtenJob = null;
     for (ClusterState fork : forks) {
       digest += fork.digest - base.digest;
+      shortLeaseTaskCount += fork.shortLeaseTaskCount - base.shortLeaseTaskCount;
       namespaces = namespaces.addUsageChanges(base.namespaces, fork.namespaces);
       StateBudget.addChargeChanges(this, base, fork);
     }
+  }
+
+  /** Replaces a slot's share of the derived totals, on a private copy. */
+  public void countSlot(@Nullable Slot old, @Nullable Slot updated) {
+    StateBudget.chargeSlot(this, old, updated);
+    shortLeaseTaskCount += countShortLeaseTasks(updated) - countShortLeaseTasks(old);
+  }
+
+  private static int countShortLeaseTasks(@Nullable Slot slot) {
+    int count = 0;
+    for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
+      count += Slots.getLiveTask(slot, position).getLeaseMs() < 2 * Leases.MIN_LEASE_MILLIS ? 1 : 0;
+    }
+    return count;
   }
 
   public void setWorkers(IntTrie<WorkerState> newWorkers) {

@@ -2,6 +2,7 @@ package dev.tiller.core.state;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
@@ -12,6 +13,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.collections.IntTrie;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,10 @@ public final class Digests {
 
   private static final HashFunction HASH_FUNCTION = Hashing.farmHashFingerprint64();
 
+  private static final int BUFFER_BYTES = 2048;
+  private static final ThreadLocal<byte[]> BUFFER =
+      ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
+
   private Digests() {}
 
   /** Returns 0 for a null or default {@code message}. */
@@ -42,15 +48,18 @@ public final class Digests {
     if (message == null || message.getSerializedSize() == 0) {
       return 0;
     }
-    byte[] bytes;
+    int size = message.getSerializedSize();
+    byte[] bytes = size <= BUFFER_BYTES ? BUFFER.get() : new byte[size];
     try {
-      bytes = message.toByteArray();
-    } catch (RuntimeException _) {
+      CodedOutputStream output = CodedOutputStream.newInstance(bytes, 0, size);
+      message.writeTo(output);
+      output.checkNoSpaceLeft();
+    } catch (IOException | RuntimeException _) {
       // Protobuf memoizes a record's size, so one that has changed in memory can fail to encode.
       // The hash of no bytes differs from that of the written record, like that of other damage.
-      bytes = new byte[0];
+      size = 0;
     }
-    return HashCommon.murmurHash3(HASH_FUNCTION.hashBytes(bytes).asLong() ^ seed);
+    return HashCommon.murmurHash3(HASH_FUNCTION.hashBytes(bytes, 0, size).asLong() ^ seed);
   }
 
   public static long hashName(String name) {

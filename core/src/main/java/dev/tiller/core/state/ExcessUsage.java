@@ -31,12 +31,11 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
    * Returns the excess of {@code job}, given that this is the excess of {@code old}. It visits
    * every slot only if the size of the tasks has changed, or a scaling concerns as many slots.
    */
-  ExcessUsage update(@Nullable JobState old, @Nullable JobState job) {
-    Allowance allowance = NamespaceUsage.findAllowance(job);
+  ExcessUsage update(
+      @Nullable JobState old, Allowance oldAllowance, @Nullable JobState job, Allowance allowance) {
     if (job == null || allowance.slotCount == 0 || job.slots().size() == 0) {
       return NONE;
     }
-    Allowance oldAllowance = NamespaceUsage.findAllowance(old);
     int firstIndex = Math.min(oldAllowance.slotCount, allowance.slotCount);
     int endIndex = Math.max(oldAllowance.slotCount, allowance.slotCount);
     var sum = new Sum();

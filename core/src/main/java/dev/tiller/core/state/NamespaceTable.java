@@ -3,6 +3,7 @@ package dev.tiller.core.state;
 import com.google.common.collect.Streams;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.state.NamespaceUsage.Request;
 import dev.tiller.core.state.collections.StringMap;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
@@ -103,15 +104,26 @@ public final class NamespaceTable {
   public NamespaceTable replaceJob(
       String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {
     ExcessUsage oldExcess = excessesByJob.getOrDefault(jobName, ExcessUsage.NONE);
-    ExcessUsage excess = oldExcess.update(oldJob, newJob);
+    Request oldRequest = Request.ofJob(oldJob);
+    Request request = hasSameDefinition(oldJob, newJob) ? oldRequest : Request.ofJob(newJob);
+    ExcessUsage excess =
+        oldExcess.update(oldJob, oldRequest.allowance(), newJob, request.allowance());
     NamespaceTable table = excess.equals(oldExcess) ? this : withExcess(jobName, excess);
-    NamespaceUsage removed = NamespaceUsage.ofJob(oldJob, oldExcess);
-    NamespaceUsage added = NamespaceUsage.ofJob(newJob, excess);
+    NamespaceUsage removed = NamespaceUsage.ofJob(oldJob, oldRequest, oldExcess);
+    NamespaceUsage added = NamespaceUsage.ofJob(newJob, request, excess);
     if (removed.equals(added)) {
       return table;
     }
     String name = Namespaces.getNamespace(jobName);
     return table.withUsage(name, getUsage(name).replaceUsage(removed, added));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean hasSameDefinition(@Nullable JobState left, @Nullable JobState right) {
+    return left != null
+        && right != null
+        && left.record() == right.record()
+        && left.versions() == right.versions();
   }
 
   private NamespaceTable withExcess(String jobName, ExcessUsage excess) {

@@ -26,12 +26,25 @@ public record NamespaceUsage(
 
   private static final NamespaceUsage IDLE_JOB = new NamespaceUsage(1, 0, 0, 0, 0);
 
-  static NamespaceUsage ofJob(@Nullable JobState job, ExcessUsage excess) {
+  /** What a job's record and versions request, whatever its slots hold. */
+  record Request(NamespaceUsage usage, Allowance allowance) {
+    private static final Request NONE = new Request(EMPTY, Allowance.NONE);
+
+    static Request ofJob(@Nullable JobState job) {
+      if (job == null) {
+        return NONE;
+      }
+      NamespaceUsage usage = ofRequests(job);
+      return new Request(usage, usage.getAllowance(job));
+    }
+  }
+
+  static NamespaceUsage ofJob(@Nullable JobState job, Request request, ExcessUsage excess) {
     if (job == null) {
       return EMPTY;
     }
-    NamespaceUsage requested = ofRequests(job);
-    Allowance allowance = requested.getAllowance(job);
+    NamespaceUsage requested = request.usage();
+    Allowance allowance = request.allowance();
     if (allowance.slotCount() > 0) {
       return requested.raiseTo(
           (long) allowance.slotCount() * allowance.cpuMillis() + excess.cpuMillis(),
@@ -52,11 +65,6 @@ public record NamespaceUsage(
             Math.max(memoryMib, minMemoryMib),
             cpuMillisPerWorker,
             memoryMibPerWorker);
-  }
-
-  /** It is {@link Allowance#NONE} for a job that requests nothing. */
-  static Allowance findAllowance(@Nullable JobState job) {
-    return job == null ? Allowance.NONE : ofRequests(job).getAllowance(job);
   }
 
   /** This must be the result of {@link #ofRequests} for {@code job}. */

@@ -173,7 +173,7 @@ public final class StateBudget {
   }
 
   /** Replaces the charge for what a slot holds beyond that of its job's admission. */
-  public static void chargeSlot(ClusterState state, @Nullable Slot old, @Nullable Slot updated) {
+  static void chargeSlot(ClusterState state, @Nullable Slot old, @Nullable Slot updated) {
     state.slotGrowthBytes += computeSlotGrowth(updated) - computeSlotGrowth(old);
   }
 

@@ -11,7 +11,11 @@ import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.EntryApplier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A definition that has changed in the leader's memory is not copied to the other servers. */
@@ -82,6 +87,34 @@ class DamagedLeaderTest {
 
     assertThat(EntryApplier.applyEntry(fixture.getState(), fixture.proposed.sealEntry()))
         .isInstanceOf(EntryApplier.Rejected.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, DRAINED, false",
+    "4, WORKER_INELIGIBLE, false",
+    "4, PREEMPTED, false",
+    "4, UPDATED, true",
+    "4, SCALED_DOWN, false",
+    "4, JOB_STOPPED, true",
+    "3, UPDATED, false"
+  })
+  void stopThatADamagedWorkerMayCauseIsRejected(int level, StopReason reason, boolean applies) {
+    var leader = new ControllerFixture(level);
+    leader.registerWorker("a", 1000, 1);
+    leader.putJob(spec);
+    leader.proposed.deferHashes();
+    WorkerState worker = leader.getState().findWorker("a");
+    WorkerState damaged =
+        worker.withWorker(worker.worker().toBuilder().setDrainDeadlineAtMs(1).build(), 1);
+    leader.proposed.transformState(state -> state.withWorker(damaged));
+    Slot.Builder slot = leader.getJob("job").slots().get(0).toBuilder();
+    slot.getTaskBuilder().setStopReason(reason);
+
+    leader.proposed.commitTransaction(JobWrite.newBuilder().setName("job").addPutSlots(slot));
+
+    assertThat(EntryApplier.applyEntry(leader.getState(), leader.proposed.sealEntry()))
+        .isInstanceOf(applies ? EntryApplier.Applied.class : EntryApplier.Rejected.class);
   }
 
   @Test

@@ -29,6 +29,7 @@ final class ForkJoiner {
 
     @Override
     public void run() {
+      ReportPrefetcher.loadUpdatedWorkers(base, updates);
       for (WorkerUpdate update : updates) {
         WorkerState worker = workersById.get(update.workerId());
         worker = worker == null ? base.findWorker(update.workerId()) : worker;

@@ -12,6 +12,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.ContentChange;
 import dev.tiller.core.state.Digests;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.InvariantViolationException;
 import dev.tiller.core.state.JobLinks;
 import dev.tiller.core.state.JobState;
@@ -211,7 +212,7 @@ final class JobWriter {
       slots = slots.with(index, newSlot, originalSlots);
       volumes = volumes.replaceSlot(oldSlot, newSlot);
       hashes.addReplacement(seed, oldSlot, newSlot);
-      StateBudget.chargeSlot(state, oldSlot, newSlot);
+      state.countSlot(oldSlot, newSlot);
       addReadsOfStop(oldSlot, newSlot);
       summary = summary == null ? null : summary.replaceSlot(oldSlot, newSlot);
       int newCount = Slots.countLiveTasks(newSlot);
@@ -240,11 +241,18 @@ final class JobWriter {
       }
       Task task = Slots.findTask(newSlot, oldSlot.getTask().getId());
       if (task != null && Slots.isStopping(task)) {
-        WorkerState worker = state.findWorker(task.getWorkerId());
-        hashes.addRead(worker == null ? null : worker.worker());
+        if (!FeatureLevels.hasLevel4(state) || mayDependOnWorker(task.getStopReason())) {
+          WorkerState worker = state.findWorker(task.getWorkerId());
+          hashes.addRead(worker == null ? null : worker.worker());
+        }
         isDestructive = true;
       }
       isDestructive |= newSlot == null;
+    }
+
+    /** The job's record and version alone require these stops. See journal/parallel-apply.md. */
+    private static boolean mayDependOnWorker(StopReason reason) {
+      return reason != StopReason.UPDATED && reason != StopReason.JOB_STOPPED;
     }
 
     /** Returns whether one of the first {@code count} live tasks is on {@code workerId}. */

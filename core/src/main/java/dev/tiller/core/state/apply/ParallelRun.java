@@ -17,6 +17,7 @@ import java.util.List;
 final class ParallelRun {
   private final class Partition implements Runnable {
     final int index;
+    final List<JobWrite> writes = new ArrayList<>();
     // For each job write, the index of its step and its index in that step.
     final IntList positions = new IntArrayList();
 
@@ -26,12 +27,13 @@ final class ParallelRun {
 
     @Override
     public void run() {
+      ReportPrefetcher.loadWrittenJobs(base, writes);
       EntryDigests.Writer writer = digests.createWriter(base.restrictToPartition(index));
       for (int offset = 0; offset < positions.size(); offset += 2) {
         int stepIndex = positions.getInt(offset);
         int writeIndex = positions.getInt(offset + 1);
         Step step = steps.get(stepIndex);
-        JobWrite write = step.transaction().getJobWrites(writeIndex);
+        JobWrite write = writes.get(offset / 2);
         PendingHashes hashes = writer.beginEntry(step.sequence());
         updatesByStep[stepIndex][writeIndex] =
             JobWriter.writeJob(
@@ -78,9 +80,10 @@ final class ParallelRun {
     for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
       int[] indexes = steps.get(stepIndex).partitions();
       for (int writeIndex = 0; writeIndex < indexes.length; writeIndex++) {
-        IntList positions = partitions.get(indexes[writeIndex]).positions;
-        positions.add(stepIndex);
-        positions.add(writeIndex);
+        Partition partition = partitions.get(indexes[writeIndex]);
+        partition.writes.add(steps.get(stepIndex).transaction().getJobWrites(writeIndex));
+        partition.positions.add(stepIndex);
+        partition.positions.add(writeIndex);
       }
     }
     partitions.removeIf(partition -> partition.positions.isEmpty());

@@ -17,6 +17,8 @@ public final class PendingHashes {
   /** Marks a record that was only read. */
   private static final long READ_SEED = 0;
 
+  private static final int RECENT_READ_COUNT = 16;
+
   private final LongList seeds = new LongArrayList();
   // The old and the new record of each seed.
   private final List<@Nullable MessageLite> records = new ArrayList<>();
@@ -57,7 +59,9 @@ public final class PendingHashes {
 
   /** Adds a record that a write relies on, and does not replace. */
   void addRead(@Nullable MessageLite record) {
-    addReplacement(READ_SEED, null, record);
+    if (record != null) {
+      addReplacement(READ_SEED, null, record);
+    }
   }
 
   /** Appends the replacements of {@code other}, which must not be used afterwards. */
@@ -92,35 +96,56 @@ public final class PendingHashes {
 
   /** Returns what the replacements add to the digest, and completes the written jobs' checksums. */
   public long computeSum() {
-    long[] sums = computePrefixSums(/* ofReads= */ false);
+    long sum = 0;
+    int index = 0;
     for (ChecksumUpdate update : checksumUpdates) {
+      long definitionSum = sumReplacements(update.definitionIndex(), update.slotIndex());
+      long slotSum = sumReplacements(update.slotIndex(), update.endIndex());
       update.result().definitionSum =
-          update.base().definitionSum
-              + update.versionOffset()
-              + sums[update.slotIndex()]
-              - sums[update.definitionIndex()];
-      update.result().slotSum =
-          update.base().slotSum + sums[update.endIndex()] - sums[update.slotIndex()];
+          update.base().definitionSum + update.versionOffset() + definitionSum;
+      update.result().slotSum = update.base().slotSum + slotSum;
+      sum += sumReplacements(index, update.definitionIndex()) + definitionSum + slotSum;
+      index = update.endIndex();
     }
-    return sums[size()];
+    return sum + sumReplacements(index, size());
   }
 
-  /** Returns the value for {@code Entry.read_digest}. */
-  public long computeReadDigest() {
-    return computePrefixSums(/* ofReads= */ true)[size()];
-  }
-
-  private long[] computePrefixSums(boolean ofReads) {
-    long[] sums = new long[size() + 1];
-    for (int index = 0; index < size(); index++) {
+  private long sumReplacements(int startIndex, int endIndex) {
+    long sum = 0;
+    for (int index = startIndex; index < endIndex; index++) {
       long seed = seeds.getLong(index);
-      sums[index + 1] = sums[index];
-      if ((seed == READ_SEED) == ofReads) {
-        sums[index + 1] +=
+      if (seed != READ_SEED) {
+        sum +=
             Digests.hashRecord(seed, records.get(2 * index + 1))
                 - Digests.hashRecord(seed, records.get(2 * index));
       }
     }
-    return sums;
+    return sum;
+  }
+
+  /** Returns the value for {@code Entry.read_digest}. */
+  @SuppressWarnings("ReferenceEquality")
+  public long computeReadDigest() {
+    // A job's consecutive writes read the same few records.
+    @Nullable MessageLite[] recentRecords = new MessageLite[RECENT_READ_COUNT];
+    long[] recentHashes = new long[RECENT_READ_COUNT];
+    int hashCount = 0;
+    long sum = 0;
+    for (int index = 0; index < size(); index++) {
+      if (seeds.getLong(index) == READ_SEED) {
+        MessageLite record = records.get(2 * index + 1);
+        int position = 0;
+        while (position < RECENT_READ_COUNT && recentRecords[position] != record) {
+          position++;
+        }
+        if (position == RECENT_READ_COUNT) {
+          position = hashCount++ % RECENT_READ_COUNT;
+          recentRecords[position] = record;
+          recentHashes[position] = Digests.hashRecord(READ_SEED, record);
+        }
+        sum += recentHashes[position];
+      }
+    }
+    return sum;
   }
 }

@@ -9,7 +9,7 @@ import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
 import java.util.List;
 
-/** Derives the links between jobs, the workers' ids by name, and the state budget's charges. */
+/** Derives the links between jobs, the workers' ids by name, and the state's totals. */
 final class ClusterIndexes {
   private ClusterIndexes() {}
 
@@ -20,6 +20,7 @@ final class ClusterIndexes {
         || !expected.workerIdsByName.equals(state.workerIdsByName)
         || !expected.namespaceCharges.equals(state.namespaceCharges)
         || expected.recordChargeBytes != state.recordChargeBytes
+        || expected.shortLeaseTaskCount != state.shortLeaseTaskCount
         || expected.slotGrowthBytes != state.slotGrowthBytes
         || expected.systemSlotChargeBytes != state.systemSlotChargeBytes;
   }
@@ -31,6 +32,7 @@ final class ClusterIndexes {
     rebuilt.namespaceCharges = ClusterState.EMPTY.namespaceCharges;
     rebuilt.recordChargeBytes = 0;
     rebuilt.slotGrowthBytes = 0;
+    rebuilt.shortLeaseTaskCount = 0;
     rebuilt.systemSlotChargeBytes = 0;
     for (JobState job : state.getJobs()) {
       rebuilt.jobLinks = rebuilt.jobLinks.replaceJob(job.name(), null, job);
@@ -40,7 +42,7 @@ final class ClusterIndexes {
               .sum();
       StateBudget.chargeVersions(rebuilt, job.name(), specBytes, List.of(), job.versions());
       StateBudget.chargeJob(rebuilt, job.name(), null, job);
-      job.slots().forEach(slot -> StateBudget.chargeSlot(rebuilt, null, slot));
+      job.slots().forEach(slot -> rebuilt.countSlot(null, slot));
     }
     for (WorkerState worker : state.workers.toList()) {
       rebuilt.workerIdsByName = rebuilt.workerIdsByName.put(worker.info().getName(), worker.id());

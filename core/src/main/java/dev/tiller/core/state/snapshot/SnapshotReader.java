@@ -167,7 +167,7 @@ public final class SnapshotReader {
                   List.of(), job.versions(), decoded.versions().contents));
     }
     state.replaceJob(null, job, true);
-    job.slots().forEach(slot -> StateBudget.chargeSlot(state, null, slot));
+    job.slots().forEach(slot -> state.countSlot(null, slot));
   }
 
   private void applyTransaction(Transaction transaction) {
