@@ -3,7 +3,7 @@ name: route-planner
 count: 3
 priority: 80
 command: [perl, server.pl, "${TILLER_PORT_HTTP}"]
-env: {ALGORITHM: shortest}
+env: {ALGORITHM: $(var.algorithm)}
 resources: {cpu: 100m, memory: 64MiB, ports: [http]}
 spread: meta.rack
 max_unavailable: 1

@@ -6,7 +6,7 @@ import { formatEnum } from "./format.js";
 
 const STATUSES_BY_TONE = {
   good: ["running", "ready", "serving", "succeeded", "completed", "healthy"],
-  info: ["pending", "in_progress", "starting", "leader", "template", "waiting"],
+  info: ["pending", "in_progress", "rolling", "starting", "leader", "template", "waiting"],
   warning: [
     "blocked",
     "disconnected",
@@ -20,7 +20,16 @@ const STATUSES_BY_TONE = {
     "reverted",
     "unknown",
   ],
-  bad: ["failed", "crash_looping", "down", "quarantined", "revoked", "unreachable"],
+  bad: [
+    "failed",
+    "crash_looping",
+    "down",
+    "halted",
+    "quarantined",
+    "refused",
+    "revoked",
+    "unreachable",
+  ],
 };
 
 export function createBadge(status) {
@@ -37,10 +46,14 @@ export const createMutedText = (...text) => createElement("span", { class: "mute
 export const formatJobName = (name, namespace) =>
   namespace === DEFAULT_NAMESPACE ? name : `${namespace}/${name}`;
 
-export function createJobLink(name, namespace) {
+function createNamespacedLink(section, name, namespace) {
   const query = formatQuery({ namespace: namespace === DEFAULT_NAMESPACE ? null : namespace });
-  return createLink(encodePath`#/jobs/${name}` + query, formatJobName(name, namespace));
+  return createLink(encodePath`#/${section}/${name}` + query, formatJobName(name, namespace));
 }
+
+export const createJobLink = (name, namespace) => createNamespacedLink("jobs", name, namespace);
+export const createReleaseLink = (name, namespace) =>
+  createNamespacedLink("releases", name, namespace);
 
 export function createHeading(title, ...extras) {
   return createElement("div", { class: "heading" }, createElement("h1", {}, title), extras);

@@ -7,6 +7,7 @@ import { createJobPage } from "./pages/job.js";
 import { createJobsPage } from "./pages/jobs.js";
 import { createLoginPage } from "./pages/login.js";
 import { createOverviewPage } from "./pages/overview.js";
+import { createReleasePage, createReleasesPage } from "./pages/releases.js";
 import { createRepairsPage } from "./pages/repairs.js";
 import { createTaskPage } from "./pages/task.js";
 import { createWorkerPage, createWorkersPage } from "./pages/workers.js";
@@ -18,6 +19,8 @@ const ROUTES = [
   [/^\/$/, createOverviewPage],
   [/^\/jobs$/, createJobsPage],
   [/^\/jobs\/([^/]+)$/, createJobPage],
+  [/^\/releases$/, createReleasesPage],
+  [/^\/releases\/([^/]+)$/, createReleasePage],
   [/^\/workers$/, createWorkersPage],
   [/^\/workers\/([^/]+)$/, createWorkerPage],
   [/^\/tasks\/(\d+)$/, createTaskPage],

@@ -3,6 +3,7 @@ import {
   createCard,
   createJobLink,
   createMutedText,
+  createReleaseLink,
   createTable,
   createTaskLink,
   createWorkerLink,
@@ -12,10 +13,13 @@ import { formatTime } from "../format.js";
 
 const EVENT_LIMIT = 100;
 
+const createSubjectLink = ({ job, release, namespace }) =>
+  job ? createJobLink(job, namespace) : release && createReleaseLink(release, namespace);
+
 const EVENT_COLUMNS = [
   { title: "Time", render: (event) => formatTime(event.time) },
   { title: "Type", render: (event) => event.type },
-  { title: "Job", render: (event) => event.job && createJobLink(event.job, event.namespace) },
+  { title: "Job or release", render: createSubjectLink },
   { title: "Task", render: (event) => event.task_id && createTaskLink(event.task_id) },
   { title: "Worker", render: (event) => event.worker && createWorkerLink(event.worker) },
   { title: "Message", style: "wide", render: (event) => createMutedText(event.message) },

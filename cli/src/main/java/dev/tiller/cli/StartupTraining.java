@@ -43,6 +43,9 @@ final class StartupTraining {
       List.of(
           "job run --detach JOB_FILE",
           "job plan JOB_FILE",
+          "apply --detach --release training DIRECTORY",
+          "release list",
+          "release status training",
           "job scale --detach training 1",
           "job delete training",
           "job list",
@@ -89,7 +92,7 @@ final class StartupTraining {
     return TillerCommand.executeCommand(
         Stream.concat(
                 Stream.of(command.split(" "))
-                    .map(word -> word.replace("JOB_FILE", directory + "/job.yaml")),
+                    .map(word -> word.replace("JOB_FILE", "DIRECTORY/job.yaml").replace("DIRECTORY", directory.toString())),
                 Stream.of(
                     "--address=" + url,
                     "--token-file=" + directory.resolve("token"),

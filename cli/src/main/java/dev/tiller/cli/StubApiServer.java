@@ -2,6 +2,11 @@ package dev.tiller.cli;
 
 import static java.util.Map.entry;
 
+import dev.tiller.client.model.OwnedJob;
+import dev.tiller.client.model.ReleaseChangeInfo;
+import dev.tiller.client.model.ReleaseStart;
+import dev.tiller.client.model.ReleaseStatus;
+import dev.tiller.client.model.ReleaseSummary;
 import com.google.common.base.CaseFormat;
 import com.google.common.primitives.Primitives;
 import dev.tiller.client.json.ApiJson;
@@ -55,6 +60,12 @@ final class StubApiServer implements AutoCloseable {
           entry("GET /v1/tasks/.*", createSample(TaskInfo.class)),
           entry("GET /v1/workers", createPage(WorkerSummary.class)),
           entry("GET /v1/workers/.*", createSample(WorkerDetail.class)),
+          entry("GET /v1/releases", createPage(ReleaseSummary.class)),
+          entry("GET /v1/releases/.*/jobs", createPage(OwnedJob.class)),
+          entry("GET /v1/releases/.*/changes", createPage(ReleaseChangeInfo.class)),
+          entry("GET /v1/releases/.*", createSample(ReleaseSummary.class)),
+          entry("POST .*/upload", Map.of("results", List.of(Map.of("action", "create")))),
+          entry("POST .*/apply", createSample(ReleaseStart.class)),
           entry("POST .*/plan", createSample(JobPlan.class)),
           entry(".*", createSample(JobChange.class)));
 
@@ -109,6 +120,9 @@ final class StubApiServer implements AutoCloseable {
       return List.of(createSample(type.getContentType()));
     } else if (type.isMapLikeType()) {
       return Map.of("key", createSample(type.getContentType()));
+    } else if (rawType == ReleaseStatus.class) {
+      // An apply would wait for a running release.
+      return ReleaseStatus.SUCCEEDED;
     } else if (type.isEnumType()) {
       return rawType.getEnumConstants()[0];
     } else if (rawType == Instant.class) {

@@ -50,13 +50,13 @@ class RealProcessTest {
     Path file = FREIGHT.resolve("route-planner.yaml");
     String shortest = "depot,harbour,market";
     String fastest = "depot,ring-road,market";
-    cli.runSuccessfully("job", "run", file);
+    cli.runSuccessfully("job", "run", file, "--var-file", FREIGHT.resolve("vars.yaml"));
     assertThat(fetchRoutes()).containsExactly(shortest, shortest, shortest);
 
     Path update =
         cli.writeFile(
             "update.yaml",
-            Files.readString(file).replace("ALGORITHM: shortest", "ALGORITHM: fastest"));
+            Files.readString(file).replace("$(var.algorithm)", "ALGORITHM: fastest"));
     assertThat(cli.runSuccessfully("job", "plan", update))
         .contains("env.ALGORITHM", "3 to replace");
     assertThat(cli.runCommand("job", "run", update).stderr())
@@ -68,7 +68,7 @@ class RealProcessTest {
     Path broken =
         cli.writeFile(
             "broken.yaml",
-            Files.readString(file).replace("ALGORITHM: shortest", "ALGORITHM: misspelt"));
+            Files.readString(file).replace("$(var.algorithm)", "ALGORITHM: misspelt"));
     Cli.Result failure = cli.runCommand("job", "run", broken);
     assertThat(failure.exitCode()).isEqualTo(ExitCodes.FAILURE);
     assertThat(failure.stderr())

@@ -848,6 +848,29 @@ class WebUiTest {
   }
 
   @Test
+  void releaseShowsItsProgressAndIsPromotedAndReverted() throws Exception {
+    Path jobs = Files.createDirectory(directory.resolve("released"));
+    Files.writeString(
+        jobs.resolve("job.yaml"),
+        "{name: released, count: 2, command: [sleep, $(var.time)], resources: {cpu: 10m, memory: 16MiB}, update: {canary: 1, min_healthy: 0s}}");
+    cluster.cli.runSuccessfully("apply", jobs, "--release=shop", "--var=time=1001");
+    cluster.cli.runSuccessfully("apply", jobs, "--release=shop", "--var=time=1002");
+
+    browser.clickLink("Releases");
+    browser.waitForText("tbody", "shop awaiting promotion apply 2 0/1", "1 to update");
+    browser.clickLink("shop");
+    browser.waitForText("tbody", "released update awaiting promotion 2");
+    confirmAction("Promote");
+    browser.waitForText(".heading", "succeeded");
+    confirmAction("Revert");
+    browser.waitForText("main", "revert 3", "released update succeeded 3");
+    browser.clickLink("Events");
+    browser.waitForText("tbody", "release.succeeded shop");
+    assertThat(browser.readConsoleErrors()).isEmpty();
+    cluster.cli.runSuccessfully("job", "stop", "--purge", "released");
+  }
+
+  @Test
   void absentJobShowsTheServersError() {
     browser.driver.get(address + "/ui/#/jobs/absent");
     browser.waitForText("#request-error", "absent");

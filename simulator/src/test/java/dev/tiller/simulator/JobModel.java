@@ -1,5 +1,9 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.model.AuditRecord;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseChange;
+import dev.tiller.core.controller.releases.Releases;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import dev.tiller.core.model.Command;
@@ -150,7 +154,8 @@ final class JobModel {
               transactions.subList(index + 1, transactions.size()).stream()
                   .filter(later -> later.getIdempotencyRecordsCount() > 0)
                   .limit(1)
-                  .anyMatch(later -> isRevertOf(later, write));
+                  .anyMatch(later -> isRevertOf(later, write))
+                  || (index + 1 < transactions.size() && isReleaseAudit(transactions.get(index + 1)));
           Job record =
               recordsByName.getOrDefault(write.getName(), getRecord(before, write.getName()));
           checkType(write, record);
@@ -161,6 +166,9 @@ final class JobModel {
                   ? Job.getDefaultInstance()
                   : write.hasJob() ? write.getJob() : record);
         }
+      }
+      if (isReleaseAudit(transaction)) {
+        followReleaseChange(transaction.getAudit().getRecords(0), before, after);
       }
       for (IdempotencyRecord record : transaction.getIdempotencyRecordsList()) {
         Clients.Write write = clients.findWrite(record.getKey());
@@ -173,6 +181,31 @@ final class JobModel {
     }
     changedNames.removeAll(damagedNames);
     changedNames.forEach(name -> checkJob(name, after.findVisibleJob(name)));
+  }
+
+  private static boolean isReleaseAudit(Transaction transaction) {
+    return transaction.getAudit().getRecordsList().stream()
+        .anyMatch(record -> record.getDetail().startsWith("release="));
+  }
+
+  /** A release must submit what was uploaded or saved for the job, and only once. */
+  private void followReleaseChange(AuditRecord audit, ClusterState before, ClusterState after) {
+    if (audit.getAction().equals("promote_job")) {
+      return;
+    }
+    String name = audit.getSubject();
+    Release release = after.getReleases().findRelease(audit.getDetail().split("[= ]", -1)[1]);
+    ReleaseChange change =
+        before.getReleases().findChange(release.getParameters().getChangeSetId(), name);
+    if (change == null || !Releases.isPending(change, release.getNumber())) {
+      throw new Violation("job=%s has no pending change in release=%s", name, release.getName());
+    }
+    applyCommand(
+        name,
+        change.hasInput()
+            ? Command.newBuilder().setPutJob(Releases.createPut(change.getInput())).build()
+            : Jobs.stopJob(name, change.getAction() == ReleaseChange.Action.PURGE).build(),
+        CommandResult.newBuilder().setJobVersion(audit.getJobVersion()).build());
   }
 
   private static Job getRecord(ClusterState state, String name) {

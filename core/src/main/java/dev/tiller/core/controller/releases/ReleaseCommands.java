@@ -53,6 +53,15 @@ public final class ReleaseCommands {
     if (refusal != null) {
       return refusal;
     }
+    long number = release == null ? 0 : release.getNumber();
+    if (command.hasExpectedNumber() && command.getExpectedNumber() != number) {
+      return Results.createError(
+          Code.CONFLICT,
+          "release=%s has number=%d, expected=%d",
+          command.getName(),
+          number,
+          command.getExpectedNumber());
+    }
     return switch (command.getKindCase()) {
       case STAGE -> commands.stageChanges(command.getStage());
       case DISCARD_UPLOAD -> commands.discardUpload(command.getDiscardUpload());

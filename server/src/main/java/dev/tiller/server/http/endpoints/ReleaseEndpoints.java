@@ -4,6 +4,7 @@ import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static dev.tiller.core.model.Token.Role.READ;
 import static dev.tiller.server.http.routing.Route.defineRoute;
 
+import java.util.Optional;
 import com.google.common.collect.Streams;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ApplyRequest;
@@ -41,6 +42,11 @@ public final class ReleaseEndpoints {
   private static final String PATH = "/v1/releases/{name}";
   private static final Parameter<String> UPLOAD_ID =
       new Parameter<>("upload_id", String.class, "The upload_id of the upload's parts.");
+  private static final Parameter<Long> EXPECTED_NUMBER =
+      new Parameter<>(
+          "expected_number",
+          Long.class,
+          "Fails with 409 unless the release's latest apply or revert has this number.");
   private static final ReleaseCommand.Empty EMPTY = ReleaseCommand.Empty.getDefaultInstance();
 
   private ReleaseEndpoints() {}
@@ -97,10 +103,10 @@ public final class ReleaseEndpoints {
                 PATH + "/revert",
                 DEPLOY,
                 "revertRelease",
-                "Return a release's jobs to what they were")
+                "Return a release's jobs to what they were").withParameters(EXPECTED_NUMBER)
             .withBody(RevertReleaseRequest.class)
             .buildJson(ReleaseStart.class, ReleaseStarts::revertRelease),
-        defineRoute("POST", PATH + "/halt", DEPLOY, "haltRelease", "Submit no further change")
+        defineRoute("POST", PATH + "/halt", DEPLOY, "haltRelease", "Submit no further change").withParameters(EXPECTED_NUMBER)
             .buildJson(
                 Acknowledgement.class,
                 exchange -> Results.submitAndAcknowledge(exchange, createHalt(exchange))),
@@ -109,7 +115,7 @@ public final class ReleaseEndpoints {
                 PATH + "/promote",
                 DEPLOY,
                 "promoteRelease",
-                "Promote the canaries of the present apply")
+                "Promote the canaries of the present apply").withParameters(EXPECTED_NUMBER)
             .buildJson(
                 Acknowledgement.class,
                 exchange ->
@@ -145,6 +151,7 @@ public final class ReleaseEndpoints {
 
   static Command.Builder createCommand(
       Exchange exchange, String auditAction, ReleaseCommand.Builder command) {
+    Optional.ofNullable(exchange.findParameter(EXPECTED_NUMBER)).ifPresent(command::setExpectedNumber);
     return Command.newBuilder()
         .setRelease(command.setName(getReleaseName(exchange)))
         .setAudit(AuditRecord.newBuilder().setAction(auditAction));
