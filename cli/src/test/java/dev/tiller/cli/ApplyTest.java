@@ -3,6 +3,7 @@ package dev.tiller.cli;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import dev.tiller.cli.support.ExitCodes;
@@ -136,6 +137,22 @@ class ApplyTest {
     cli.runSuccessfully("apply", jobs, "--var=version=1", "--release=second", "--take-ownership");
     cli.runSuccessfully("apply", other, "--var=version=1", "--release=drift", "--prune");
     assertThat(cli.readJson("job", "status", "d2").at("/summary/status").asString()).isEqualTo("running");
+  }
+
+  @Test
+  void unchangedFileIsAppliedAgainOnlyIfItsVariablesOrOneOfItsJobsDiffer() throws Exception {
+    Path jobs = writeServices("skipped");
+    Files.writeString(jobs.resolve("two.yaml"), SERVICE.formatted("s1") + "---\n" + SERVICE.formatted("s2"));
+    Files.writeString(jobs.resolve("wide.yaml"), SERVICE.formatted("s3"), StandardCharsets.UTF_16);
+    cli.runSuccessfully("apply", jobs, "--var=version=1");
+    assertThat(cli.runSuccessfully("apply", jobs, "--var=version=1", "--var=unused=1")).contains("no changes; 3 unchanged");
+    assertThat(cli.runCommand("apply", jobs, "--var=version=2", "--dry-run").stdout()).contains("3 to update");
+
+    cli.runSuccessfully("job", "stop", "s2");
+    assertThat(cli.runSuccessfully("apply", jobs, "--var=version=1", "--prune"))
+        .contains("1 to create, 0 to update, 0 to prune, 2 unchanged");
+    Files.copy(jobs.resolve("two.yaml"), jobs.resolve("copy.yaml"));
+    assertRefused("is already defined at", "apply", jobs, "--var=version=1");
   }
 
   @Test

@@ -56,7 +56,7 @@ class RealProcessTest {
     Path update =
         cli.writeFile(
             "update.yaml",
-            Files.readString(file).replace("$(var.algorithm)", "ALGORITHM: fastest"));
+            Files.readString(file).replace("$(var.algorithm)", "fastest"));
     assertThat(cli.runSuccessfully("job", "plan", update))
         .contains("env.ALGORITHM", "3 to replace");
     assertThat(cli.runCommand("job", "run", update).stderr())
@@ -68,7 +68,7 @@ class RealProcessTest {
     Path broken =
         cli.writeFile(
             "broken.yaml",
-            Files.readString(file).replace("$(var.algorithm)", "ALGORITHM: misspelt"));
+            Files.readString(file).replace("$(var.algorithm)", "misspelt"));
     Cli.Result failure = cli.runCommand("job", "run", broken);
     assertThat(failure.exitCode()).isEqualTo(ExitCodes.FAILURE);
     assertThat(failure.stderr())

@@ -3,6 +3,8 @@ package dev.tiller.cli.job;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 
+import java.nio.charset.StandardCharsets;
+import java.util.TreeMap;
 import dev.tiller.client.jobfile.VariableFiles;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.worker.supervisor.process.ShellScripts;
@@ -48,6 +50,26 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
 
   JobVariables(Map<String, String> values) {
     this.values = values;
+  }
+
+  /** Returns the variables to which the bytes of a file visibly refer. */
+  public JobVariables selectNamedIn(byte[] content) {
+    String text = new String(content, StandardCharsets.ISO_8859_1);
+    Map<String, String> selected = new TreeMap<>();
+    for (int index = text.indexOf(MARKER); index >= 0; index = text.indexOf(MARKER, index + 1)) {
+      Matcher name = VariableFiles.NAME.matcher(text).region(index + MARKER.length(), text.length());
+      if (name.lookingAt() && values.containsKey(name.group())) {
+        selected.put(name.group(), values.get(name.group()));
+      }
+    }
+    return new JobVariables(selected);
+  }
+
+  /** Returns a text that differs for different names or values. */
+  public String encodeValues() {
+    var text = new StringBuilder();
+    values.forEach((name, value) -> text.append(name).append('=').append(value.length()).append(':').append(value));
+    return text.toString();
   }
 
   /**

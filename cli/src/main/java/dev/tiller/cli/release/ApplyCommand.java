@@ -46,7 +46,7 @@ import picocli.CommandLine.Parameters;
     description = "Make the cluster match a directory of job files, as one release.")
 public final class ApplyCommand implements Callable<Integer> {
   /** A release and its jobs by qualified name. {@code summary} is null if it does not exist. */
-  private record RemoteRelease(@Nullable ReleaseSummary summary, Map<String, OwnedJob> jobs) {}
+  private record RemoteRelease(@Nullable ReleaseSummary summary, Map<String, OwnedJob> jobs, Fingerprints fingerprints) {}
 
   @Parameters(
       paramLabel = "DIR",
@@ -77,16 +77,17 @@ public final class ApplyCommand implements Callable<Integer> {
     var reader = new JobDirectory(variables.readVariables(), client);
     CompletableFuture<RemoteRelease> firstRead =
         CompletableFuture.supplyAsync(() -> readRelease(name), Thread.ofPlatform().daemon()::start);
-    Map<String, LocalJob> jobs = reader.readJobs(directory, variables.getFiles());
+    List<Path> files = JobDirectory.listJobFiles(directory, variables.getFiles());
     RemoteRelease remote = firstRead.join();
+    // The files are read and checked before any wait, after which other jobs may differ.
+    Map<String, LocalJob> jobs =
+        reader.readJobs(files, mustWait(remote) ? Fingerprints.NONE : remote.fingerprints);
     var watcher = new ReleaseWatcher(client, output, name);
-    while (!roll.isDryRun
-        && remote.summary != null
-        && remote.summary.status() == ReleaseStatus.RUNNING) {
-      watcher.waitForEarlierApply(remote.summary);
+    while (mustWait(remote)) {
+      watcher.waitForEarlierApply(Objects.requireNonNull(remote.summary));
       remote = readRelease(name);
     }
-    List<LocalJob> changed = selectChanged(jobs, remote);
+    List<LocalJob> changed = selectChanged(jobs, remote.fingerprints);
     List<OwnedJob> pruned = selectPruned(name, jobs, remote);
     ReleaseSummary summary = remote.summary;
     if (changed.isEmpty()
@@ -146,17 +147,18 @@ public final class ApplyCommand implements Callable<Integer> {
           .listAll(ReleaseApi.listJobs(name))
           .forEach(job -> jobs.put(Namespaces.qualifyName(job.namespace(), job.name()), job));
     }
-    return new RemoteRelease(summary, jobs);
+    return new RemoteRelease(summary, jobs, new Fingerprints(jobs, digests.keepsDigests));
   }
 
-  private List<LocalJob> selectChanged(Map<String, LocalJob> jobs, RemoteRelease remote) {
+  private boolean mustWait(RemoteRelease remote) {
+    return !roll.isDryRun && remote.summary != null && remote.summary.status() == ReleaseStatus.RUNNING;
+  }
+
+  private static List<LocalJob> selectChanged(Map<String, LocalJob> jobs, Fingerprints stored) {
     return jobs.values().stream()
-        .filter(job -> {
-          OwnedJob owned = remote.jobs.get(job.name());
-          return owned == null
-              || !job.fingerprint().equals(owned.fingerprint())
-              || (owned.hasImageTag() && !digests.keepsDigests);
-        })
+        .filter(job ->
+            job.upload() != null
+                && !stored.isUnchanged(job.name(), Objects.requireNonNull(job.upload().fingerprint())))
         .toList();
   }
 

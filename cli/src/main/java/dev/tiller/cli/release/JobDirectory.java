@@ -1,5 +1,8 @@
 package dev.tiller.cli.release;
 
+import java.io.InputStream;
+import dev.tiller.client.model.UploadRequest.UploadedJob;
+
 import com.google.common.hash.Hashing;
 import dev.tiller.cli.job.JobVariables;
 import dev.tiller.cli.support.ClientOptions;
@@ -41,35 +44,34 @@ final class JobDirectory {
    * One job. It lacks the lines of its fields, which would take most of the memory.
    *
    * @param name qualified
-   * @param jsonBytes the size of {@code definition} in a request
+   * @param upload null if the cluster has the job as it is
+   * @param jsonBytes the size of its definition in a request
    */
-  record LocalJob(
-      String name, JobDefinition definition, String fingerprint, int jsonBytes, Path file) {}
+  record LocalJob(String name, Path file, @Nullable UploadedJob upload, int jsonBytes) {}
 
   private final JobVariables variables;
   private final String defaultNamespace;
   private final @Nullable String requiredNamespace;
+  private final String hashedOptions;
 
   JobDirectory(JobVariables variables, ClientOptions client) {
     this.variables = variables;
     this.defaultNamespace = Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
     this.requiredNamespace = client.findExplicitNamespace();
+    // Another version may read the same file differently.
+    this.hashedOptions =
+        "%s %s %s "
+            .formatted(
+                JobDirectory.class.getPackage().getImplementationVersion(),
+                defaultNamespace,
+                requiredNamespace);
   }
 
   /** Returns the jobs by name. Reports the invalid files, and then throws if there is one. */
-  Map<String, LocalJob> readJobs(Path directory, List<Path> variableFiles) throws IOException {
-    if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
-      throw new CommandException(
-          "%s is not a directory; `tiller job run` takes single files".formatted(directory));
-    }
-    List<Path> files = listJobFiles(directory, variableFiles);
-    if (files.isEmpty()) {
-      throw new CommandException(
-          "%s has no job file (*.yaml, *.yml or *.json); nothing was changed".formatted(directory));
-    }
+  Map<String, LocalJob> readJobs(List<Path> files, Fingerprints stored) {
     Map<Path, String> problemsByFile = new ConcurrentSkipListMap<>();
     List<LocalJob> jobs =
-        files.parallelStream().flatMap(file -> readFile(file, problemsByFile).stream()).toList();
+        files.parallelStream().flatMap(file -> readFile(file, stored, problemsByFile).stream()).toList();
     List<String> problems = new ArrayList<>(problemsByFile.values());
     Map<String, LocalJob> jobsByName = LinkedHashMap.newLinkedHashMap(jobs.size());
     List<Supplier<String>> duplicates = new ArrayList<>();
@@ -89,8 +91,11 @@ final class JobDirectory {
   }
 
   /** Skips hidden files and directories, such as .git, and the files of variables. */
-  private static List<Path> listJobFiles(Path directory, List<Path> variableFiles)
-      throws IOException {
+  static List<Path> listJobFiles(Path directory, List<Path> variableFiles) throws IOException {
+    if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
+      throw new CommandException(
+          "%s is not a directory; `tiller job run` takes single files".formatted(directory));
+    }
     Set<Object> excludedKeys = new HashSet<>();
     for (Path file : variableFiles) {
       excludedKeys.add(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
@@ -129,6 +134,10 @@ final class JobDirectory {
             return isHidden(path) ? FileVisitResult.CONTINUE : super.visitFileFailed(path, failure);
           }
         });
+    if (files.isEmpty()) {
+      throw new CommandException(
+          "%s has no job file (*.yaml, *.yml or *.json); nothing was changed".formatted(directory));
+    }
     files.sort(null);
     return files;
   }
@@ -137,11 +146,9 @@ final class JobDirectory {
     return String.valueOf(path.getFileName()).startsWith(".");
   }
 
-  private List<LocalJob> readFile(Path file, Map<Path, String> problemsByFile) {
-    try {
-      return JobFileReader.readJobs(file, variables).stream()
-          .map(entry -> createJob(entry, file))
-          .toList();
+  private List<LocalJob> readFile(Path file, Fingerprints stored, Map<Path, String> problemsByFile) {
+    try (InputStream input = Files.newInputStream(file)) {
+      return parseFile(file, input.readNBytes(JobFileReader.MAX_FILE_BYTES + 1), stored);
     } catch (JobFileException | CommandException failure) {
       problemsByFile.put(file, String.valueOf(failure.getMessage()));
     } catch (IOException failure) {
@@ -150,7 +157,35 @@ final class JobDirectory {
     return List.of();
   }
 
-  private LocalJob createJob(JobFileEntry entry, Path file) {
+  private List<LocalJob> parseFile(Path file, byte[] content, Fingerprints stored) {
+    JobVariables named = variables.selectNamedIn(content);
+    String fileHash = Fingerprints.hashFile(content, hashedOptions + named.encodeValues());
+    List<String> unchangedNames = stored.findUnchangedJobs(fileHash);
+    if (!unchangedNames.isEmpty()) {
+      return unchangedNames.stream().map(name -> new LocalJob(name, file, null, 0)).toList();
+    }
+    List<JobFileEntry> entries;
+    try {
+      entries = JobFileReader.parseJobs(content, file.toString(), named);
+    } catch (JobFileException _) {
+      // The bytes do not show a name in UTF-16 or with escapes. No file has the empty hash.
+      entries = JobFileReader.parseJobs(content, file.toString(), variables);
+      fileHash = "";
+    }
+    List<LocalJob> jobs = new ArrayList<>(entries.size());
+    for (JobFileEntry entry : entries) {
+      checkNamespace(entry);
+      String name = getName(entry);
+      byte[] json = ApiJson.MAPPER.writeValueAsBytes(entry.definition());
+      String fingerprint = Fingerprints.createFingerprint(json, fileHash, entries.size());
+      UploadedJob upload =
+          stored.isUnchanged(name, fingerprint) ? null : new UploadedJob(entry.definition(), fingerprint);
+      jobs.add(new LocalJob(name, file, upload, json.length));
+    }
+    return jobs;
+  }
+
+  private void checkNamespace(JobFileEntry entry) {
     if (requiredNamespace != null && !requiredNamespace.equals(getNamespace(entry))) {
       throw new CommandException(
           "%s: job %s has namespace=%s, but --namespace=%s"
@@ -160,13 +195,6 @@ final class JobDirectory {
                   getNamespace(entry),
                   requiredNamespace));
     }
-    byte[] json = ApiJson.MAPPER.writeValueAsBytes(entry.definition());
-    return new LocalJob(
-        getName(entry),
-        entry.definition(),
-        Hashing.murmur3_128().hashBytes(json).toString(),
-        json.length,
-        file);
   }
 
   /** Returns "FILE:LINE". It reads the file again. */

@@ -1,5 +1,6 @@
 package dev.tiller.cli.release;
 
+import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
@@ -141,17 +142,16 @@ final class ReleaseWatcher {
     return release;
   }
 
-  private ReleaseSummary readAcceptedRelease() {
-    try {
-      return client.execute(ReleaseApi.getRelease(name));
-    } catch (TillerException failure) {
-      if (failure.getStatus() == 404) {
-        throw failure;
+  /** Waits for the end of an outage, which says nothing about the release. */
+  private ReleaseSummary readAcceptedRelease() throws InterruptedException {
+    var reader = new ProgressReader();
+    while (true) {
+      try {
+        return client.execute(ReleaseApi.getRelease(name));
+      } catch (TillerException failure) {
+        reader.handleFailure(failure);
+        Thread.sleep(POLL_MILLIS);
       }
-      throw new CommandException(
-          "%s; the servers continue release %s, and `tiller release status %2$s --wait` follows it"
-              .formatted(failure.getMessage(), name),
-          ExitCodes.OUTCOME_UNKNOWN);
     }
   }
 }

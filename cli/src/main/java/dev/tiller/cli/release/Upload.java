@@ -1,5 +1,6 @@
 package dev.tiller.cli.release;
 
+import java.util.Objects;
 import com.google.common.collect.Lists;
 import dev.tiller.cli.release.JobDirectory.LocalJob;
 import dev.tiller.cli.support.ClientOptions;
@@ -82,7 +83,7 @@ final class Upload implements AutoCloseable {
         groups.add(new ArrayList<>());
         groupBytes = 0;
       }
-      groups.getLast().add(new UploadedJob(job.definition(), job.fingerprint()));
+      groups.getLast().add(Objects.requireNonNull(job.upload()));
       groupBytes += job.jsonBytes();
     }
     return groups;

@@ -29,11 +29,7 @@ public final class Failures {
         yield getExitCode(request);
       }
       case IOException file -> printError(describeFileFailure(file));
-      case CommandException command -> {
-        printError(command.getMessage());
-        yield command.exitCode;
-      }
-      case JobFileException _,
+      case CommandException _, JobFileException _,
           InvalidFieldException _,
           TimeoutException _,
           IllegalArgumentException _ ->

@@ -34,7 +34,7 @@ public final class JobFileReader {
   private static final Pattern JSON_START =
       Pattern.compile("(?:[\\s\\[]++|//.*+){0,200}+\\{(?:\\s++|//.*+){0,200}+\"");
 
-  private static final Pattern DOCUMENT_SEPARATOR = Pattern.compile("(?<![^\\r\\n])---(?!\\S)");
+  private static final Pattern DOCUMENT_SEPARATOR = Pattern.compile("---(?<![^\\r\\n]---)(?!\\S)");
 
   private static final ObjectReader DEFINITION_READER =
       ApiJson.createStrictReader(JobDefinition.class);
@@ -77,7 +77,7 @@ public final class JobFileReader {
     return parseJobs(content, sourceName, UnaryOperator.identity());
   }
 
-  private static List<JobFileEntry> parseJobs(
+  public static List<JobFileEntry> parseJobs(
       byte[] content, String sourceName, UnaryOperator<JsonNode> preprocessor) {
     String text = decodeText(content, sourceName);
     List<SourceDocument> documents =

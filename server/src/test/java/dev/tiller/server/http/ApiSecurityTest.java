@@ -76,10 +76,13 @@ class ApiSecurityTest {
           openPaths.add(target);
           continue;
         }
-        boolean write = !method.equals("GET") && !target.endsWith("/plan");
+        // A release's fingerprints and plans would confirm a guess of a redacted value.
+        boolean write =
+            target.matches("/v1/releases/absent/(jobs|plan|revert)")
+                || (!method.equals("GET") && !target.endsWith("/plan"));
         boolean administrative =
             target.matches("/v1/(tokens.*|cluster/backup)")
-                || (write && !target.matches("/v1/(jobs|batch|tasks|secrets|volumes)/.*"));
+                || (write && !target.matches("/v1/(jobs|batch|releases|tasks|secrets|volumes)/.*"));
         assertThat(getStatus(1, "unknown", method, target)).as(target).isEqualTo(401);
         assertThat(getStatus(1, join, method, target)).as(target).isEqualTo(403);
         assertThat(getStatus(1, read, method, target) == 403)
