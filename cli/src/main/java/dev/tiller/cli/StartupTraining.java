@@ -92,7 +92,9 @@ final class StartupTraining {
     return TillerCommand.executeCommand(
         Stream.concat(
                 Stream.of(command.split(" "))
-                    .map(word -> word.replace("JOB_FILE", "DIRECTORY/job.yaml").replace("DIRECTORY", directory.toString())),
+                    .map(word ->
+                        word.replace("JOB_FILE", "DIRECTORY/job.yaml")
+                            .replace("DIRECTORY", directory.toString())),
                 Stream.of(
                     "--address=" + url,
                     "--token-file=" + directory.resolve("token"),

@@ -2,11 +2,6 @@ package dev.tiller.cli;
 
 import static java.util.Map.entry;
 
-import dev.tiller.client.model.OwnedJob;
-import dev.tiller.client.model.ReleaseChangeInfo;
-import dev.tiller.client.model.ReleaseStart;
-import dev.tiller.client.model.ReleaseStatus;
-import dev.tiller.client.model.ReleaseSummary;
 import com.google.common.base.CaseFormat;
 import com.google.common.primitives.Primitives;
 import dev.tiller.client.json.ApiJson;
@@ -17,6 +12,11 @@ import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.JobPlan;
 import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.OwnedJob;
+import dev.tiller.client.model.ReleaseChangeInfo;
+import dev.tiller.client.model.ReleaseStart;
+import dev.tiller.client.model.ReleaseStatus;
+import dev.tiller.client.model.ReleaseSummary;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerSummary;

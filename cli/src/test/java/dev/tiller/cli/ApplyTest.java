@@ -3,16 +3,16 @@ package dev.tiller.cli;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import dev.tiller.cli.support.ExitCodes;
-import java.nio.file.Files;
 import dev.tiller.protocol.transport.FreePorts;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code tiller apply} and {@code tiller release} against real servers and a real worker. */
 class ApplyTest {
@@ -67,24 +67,29 @@ class ApplyTest {
     assertThat(cli.runSuccessfully("release", "promote", "freight")).contains("apply 2 succeeded");
     assertThat(cli.runSuccessfully("release", "revert", "freight")).contains("revert 3 succeeded");
     assertThat(readVariable("route-planner", "ALGORITHM")).isEqualTo("shortest");
-    assertThat(cli.runSuccessfully("audit")).contains("apply_release", "revert_release", "release=freight number=2");
+    assertThat(cli.runSuccessfully("audit"))
+        .contains("apply_release", "revert_release", "release=freight number=2");
   }
 
   @Test
   void failedRolloutHaltsAndPruneKeepsVolumes() throws Exception {
     Path jobs = writeServices("halting", "h1", "h2", "h3");
-    Files.writeString(jobs.resolve("h3.yaml"), SERVICE.formatted("h3") + "volumes: [{name: data, path: data}]\n");
+    Files.writeString(
+        jobs.resolve("h3.yaml"), SERVICE.formatted("h3") + "volumes: [{name: data, path: data}]\n");
     cli.runSuccessfully("apply", jobs, "--var=version=1");
     Files.delete(jobs.resolve("h3.yaml"));
 
     Cli.Result halted = cli.runCommand("apply", jobs, "--var=version=bad", "--prune");
     assertThat(halted.exitCode()).isEqualTo(ExitCodes.FAILURE);
-    assertThat(halted.stdout()).contains("its rollout failed", "apply 2 halted (0/3 done, 2 pending, 1 failed)");
+    assertThat(halted.stdout())
+        .contains("its rollout failed", "apply 2 halted (0/3 done, 2 pending, 1 failed)");
     assertThat(readVariable("h2", "VERSION")).isEqualTo("1");
 
     cli.runSuccessfully("apply", jobs, "--var=version=2", "--prune", "--detach");
-    waitUntil(() -> cli.readJson("release", "status", "halting").get("status").asString().equals("succeeded"));
-    assertThat(cli.readJson("job", "status", "h3").at("/summary/status").asString()).isEqualTo("stopped");
+    waitUntil(() ->
+        cli.readJson("release", "status", "halting").get("status").asString().equals("succeeded"));
+    assertThat(cli.readJson("job", "status", "h3").at("/summary/status").asString())
+        .isEqualTo("stopped");
     assertThat(cli.runSuccessfully("volume", "list")).contains("h3");
   }
 
@@ -92,17 +97,36 @@ class ApplyTest {
   void nothingChangesUnlessEveryCheckPasses() throws Exception {
     cli.runSuccessfully("namespace", "put", "small", "--cpu=25m");
     Path jobs = writeServices("checked", "c1", "c2", "c3");
-    assertRefused("c2.yaml:3: env.VERSION: variable version has no value", "apply", jobs, "-n=small");
-    assertRefused("would raise the usage from 0m to 30m", "apply", jobs, "-n=small", "--var=version=1");
-    assertRefused("would raise the usage", "apply", jobs, "-n=small", "--var=version=1", "--dry-run");
+    assertRefused(
+        "c2.yaml:3: env.VERSION: variable version has no value", "apply", jobs, "-n=small");
+    assertRefused(
+        "would raise the usage from 0m to 30m", "apply", jobs, "-n=small", "--var=version=1");
+    assertRefused(
+        "would raise the usage", "apply", jobs, "-n=small", "--var=version=1", "--dry-run");
 
     Files.writeString(jobs.resolve("c3.yaml"), "name: c3\ncommand: [run]\nsecrets: {A: absent}\n");
-    assertRefused("c3.yaml:3: job small/c3: secrets: secret absent does not exist", "apply", jobs, "-n=small", "--var=version=1");
+    assertRefused(
+        "c3.yaml:3: job small/c3: secrets: secret absent does not exist",
+        "apply",
+        jobs,
+        "-n=small",
+        "--var=version=1");
     Files.writeString(jobs.resolve("c3.yaml"), "name: c3\ncommand: [run]\ncount: -1\n");
-    assertRefused("c3.yaml:3: job small/c3: count: must be from 0", "apply", jobs, "-n=small", "--var=version=1");
+    assertRefused(
+        "c3.yaml:3: job small/c3: count: must be from 0",
+        "apply",
+        jobs,
+        "-n=small",
+        "--var=version=1");
     Files.writeString(jobs.resolve("c3.yaml"), SERVICE.formatted("c1"));
-    assertRefused("c3.yaml:1: job small/c1 is already defined at", "apply", jobs, "-n=small", "--var=version=1");
-    assertRefused("has no job file", "apply", writeServices("empty"), "--prune", "--release=halting");
+    assertRefused(
+        "c3.yaml:1: job small/c1 is already defined at",
+        "apply",
+        jobs,
+        "-n=small",
+        "--var=version=1");
+    assertRefused(
+        "has no job file", "apply", writeServices("empty"), "--prune", "--release=halting");
 
     assertThat(cli.readJson("job", "list", "-n=small")).isEmpty();
     assertThat(cli.readJson("release", "list", "-n=small")).isEmpty();
@@ -111,7 +135,8 @@ class ApplyTest {
   @Test
   void dryRunNamesTheJobThatWouldNotFit() throws Exception {
     Path jobs = writeServices("large", "fits");
-    Files.writeString(jobs.resolve("large.yaml"), "{name: large, command: [run], resources: {cpu: 1000}}");
+    Files.writeString(
+        jobs.resolve("large.yaml"), "{name: large, command: [run], resources: {cpu: 1000}}");
 
     Cli.Result plan = cli.runCommand("apply", jobs, "--var=version=1", "--dry-run");
     assertThat(plan.exitCode()).isEqualTo(ExitCodes.BLOCKED);
@@ -127,7 +152,8 @@ class ApplyTest {
 
     Cli.Result result = cli.runCommand("apply", jobs, "--var=version=1");
     assertThat(result.stdout()).contains("1 to update, 0 to prune, 1 unchanged");
-    assertThat(result.stderr()).contains("warning: job d2: token initial-admin changed it outside the release");
+    assertThat(result.stderr())
+        .contains("warning: job d2: token initial-admin changed it outside the release");
     assertThat(readVariable("d2", "VERSION")).isEqualTo("1");
     assertThat(cli.readJson("job", "status", "d1").at("/summary/count").asInt()).isEqualTo(2);
 
@@ -136,17 +162,21 @@ class ApplyTest {
     assertRefused("release drift owns it", "apply", jobs, "--var=version=1", "--release=second");
     cli.runSuccessfully("apply", jobs, "--var=version=1", "--release=second", "--take-ownership");
     cli.runSuccessfully("apply", other, "--var=version=1", "--release=drift", "--prune");
-    assertThat(cli.readJson("job", "status", "d2").at("/summary/status").asString()).isEqualTo("running");
+    assertThat(cli.readJson("job", "status", "d2").at("/summary/status").asString())
+        .isEqualTo("running");
   }
 
   @Test
   void unchangedFileIsAppliedAgainOnlyIfItsVariablesOrOneOfItsJobsDiffer() throws Exception {
     Path jobs = writeServices("skipped");
-    Files.writeString(jobs.resolve("two.yaml"), SERVICE.formatted("s1") + "---\n" + SERVICE.formatted("s2"));
+    Files.writeString(
+        jobs.resolve("two.yaml"), SERVICE.formatted("s1") + "---\n" + SERVICE.formatted("s2"));
     Files.writeString(jobs.resolve("wide.yaml"), SERVICE.formatted("s3"), StandardCharsets.UTF_16);
     cli.runSuccessfully("apply", jobs, "--var=version=1");
-    assertThat(cli.runSuccessfully("apply", jobs, "--var=version=1", "--var=unused=1")).contains("no changes; 3 unchanged");
-    assertThat(cli.runCommand("apply", jobs, "--var=version=2", "--dry-run").stdout()).contains("3 to update");
+    assertThat(cli.runSuccessfully("apply", jobs, "--var=version=1", "--var=unused=1"))
+        .contains("no changes; 3 unchanged");
+    assertThat(cli.runCommand("apply", jobs, "--var=version=2", "--dry-run").stdout())
+        .contains("3 to update");
 
     cli.runSuccessfully("job", "stop", "s2");
     assertThat(cli.runSuccessfully("apply", jobs, "--var=version=1", "--prune"))
@@ -159,15 +189,23 @@ class ApplyTest {
   void tokenNeedsEveryNamespaceOfARelease() throws Exception {
     cli.runSuccessfully("namespace", "put", "second");
     Path jobs = writeServices("spanning", "own");
-    Files.writeString(jobs.resolve("foreign.yaml"), SERVICE.formatted("foreign") + "namespace: second\n");
+    Files.writeString(
+        jobs.resolve("foreign.yaml"), SERVICE.formatted("foreign") + "namespace: second\n");
     Path defaultToken = createToken("default-only", "--role=deploy", "--namespace=default");
     Path readToken = createToken("reader", "--role=read", "--namespace=*");
-    assertRefused("no access to namespace=second", "apply", jobs, "--var=version=1", "--token-file", defaultToken);
+    assertRefused(
+        "no access to namespace=second",
+        "apply",
+        jobs,
+        "--var=version=1",
+        "--token-file",
+        defaultToken);
 
     cli.runSuccessfully("apply", jobs, "--var=version=1");
     assertRefused("no access", "release", "revert", "spanning", "--token-file", defaultToken);
     assertRefused("no access", "release", "delete", "spanning", "--token-file", defaultToken);
-    assertRefused("deploy", "apply", jobs, "--var=version=1", "--dry-run", "--token-file", readToken);
+    assertRefused(
+        "deploy", "apply", jobs, "--var=version=1", "--dry-run", "--token-file", readToken);
     assertThat(cli.runSuccessfully("release", "status", "spanning", "--token-file", defaultToken))
         .contains("own")
         .doesNotContain("foreign");
@@ -190,11 +228,17 @@ class ApplyTest {
         env: {VALUE: $(var.value)}
         files: [{path: file, template: $(var.value)}]
         """);
-    String value = "{{secrets.a}} {{{ ${TILLER_JOB} $${A} $(var.value) \"a\": [b], # \\1\n{\ncount: 9";
+    String value =
+        "{{secrets.a}} {{{ ${TILLER_JOB} $${A} $(var.value) \"a\": [b], # \\1\n{\ncount: 9";
 
     cli.runSuccessfully("apply", jobs, "--var", "value=" + value);
-    waitUntil(() -> cli.readJson("job", "status", "values").at("/summary/status").asString().equals("completed"));
-    assertThat(cli.runSuccessfully("task", "logs", "values")).isEqualTo(value + "|" + value + "|" + value);
+    waitUntil(() ->
+        cli.readJson("job", "status", "values")
+            .at("/summary/status")
+            .asString()
+            .equals("completed"));
+    assertThat(cli.runSuccessfully("task", "logs", "values"))
+        .isEqualTo(value + "|" + value + "|" + value);
   }
 
   private static void assertRefused(String message, Object... arguments) throws Exception {
@@ -204,7 +248,8 @@ class ApplyTest {
   }
 
   private static Path createToken(String name, String role, String namespaces) throws Exception {
-    return cli.writeFile(name, cli.readJson("token", "create", name, role, namespaces).get("secret").asString());
+    return cli.writeFile(
+        name, cli.readJson("token", "create", name, role, namespaces).get("secret").asString());
   }
 
   private static String readVariable(String jobName, String name) throws Exception {

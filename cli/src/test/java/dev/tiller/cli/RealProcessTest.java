@@ -54,9 +54,7 @@ class RealProcessTest {
     assertThat(fetchRoutes()).containsExactly(shortest, shortest, shortest);
 
     Path update =
-        cli.writeFile(
-            "update.yaml",
-            Files.readString(file).replace("$(var.algorithm)", "fastest"));
+        cli.writeFile("update.yaml", Files.readString(file).replace("$(var.algorithm)", "fastest"));
     assertThat(cli.runSuccessfully("job", "plan", update))
         .contains("env.ALGORITHM", "3 to replace");
     assertThat(cli.runCommand("job", "run", update).stderr())
@@ -67,8 +65,7 @@ class RealProcessTest {
 
     Path broken =
         cli.writeFile(
-            "broken.yaml",
-            Files.readString(file).replace("$(var.algorithm)", "misspelt"));
+            "broken.yaml", Files.readString(file).replace("$(var.algorithm)", "misspelt"));
     Cli.Result failure = cli.runCommand("job", "run", broken);
     assertThat(failure.exitCode()).isEqualTo(ExitCodes.FAILURE);
     assertThat(failure.stderr())

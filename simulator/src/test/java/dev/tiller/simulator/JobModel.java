@@ -1,11 +1,9 @@
 package dev.tiller.simulator;
 
-import dev.tiller.core.model.AuditRecord;
-import dev.tiller.core.model.Release;
-import dev.tiller.core.model.ReleaseChange;
-import dev.tiller.core.controller.releases.Releases;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
+import dev.tiller.core.controller.releases.Releases;
+import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -19,6 +17,8 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.Release;
+import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.UpdatePolicy;
@@ -152,10 +152,11 @@ final class JobModel {
           // A command's writes precede the record of its result.
           boolean byUser =
               transactions.subList(index + 1, transactions.size()).stream()
-                  .filter(later -> later.getIdempotencyRecordsCount() > 0)
-                  .limit(1)
-                  .anyMatch(later -> isRevertOf(later, write))
-                  || (index + 1 < transactions.size() && isReleaseAudit(transactions.get(index + 1)));
+                      .filter(later -> later.getIdempotencyRecordsCount() > 0)
+                      .limit(1)
+                      .anyMatch(later -> isRevertOf(later, write))
+                  || (index + 1 < transactions.size()
+                      && isReleaseAudit(transactions.get(index + 1)));
           Job record =
               recordsByName.getOrDefault(write.getName(), getRecord(before, write.getName()));
           checkType(write, record);

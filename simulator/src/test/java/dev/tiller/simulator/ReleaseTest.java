@@ -3,28 +3,30 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import dev.tiller.core.releases.ChangePreparer;
-import dev.tiller.core.model.Command;
-import dev.tiller.server.log.driver.CompactionPolicy;
-import java.time.Duration;
-import dev.tiller.core.model.JobSpec;
-import java.util.List;
-import dev.tiller.core.model.PutJob;
-import dev.tiller.core.model.Release;
-import dev.tiller.core.releases.ReleaseCheck;
-import dev.tiller.core.model.ReleaseCommand;
-import dev.tiller.core.model.Rollout;
-import java.util.SplittableRandom;
 import com.google.common.collect.Streams;
 import dev.tiller.core.controller.releases.Releases;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.Release;
 import dev.tiller.core.model.Release.Status;
+import dev.tiller.core.model.ReleaseCommand;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.releases.ChangePreparer;
+import dev.tiller.core.releases.ReleaseCheck;
+import dev.tiller.server.log.driver.CompactionPolicy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Releases whose leaders crash while they roll. Each entry is checked against the limit of jobs. */
+/**
+ * Releases whose leaders crash while they roll. Each entry is checked against the limit of jobs.
+ */
 class ReleaseTest extends DirectedTest {
   private static final String NAME = "shop";
   private static final int JOB_COUNT = 12;
@@ -84,7 +86,8 @@ class ReleaseTest extends DirectedTest {
     long generation = getRelease().getGeneration();
     ReleaseCheck second = uploadChanges(createServices("v3"));
     startApply(uploadChanges(createServices("v2")), generation);
-    cluster.runUntil("the limit is reached", SECOND, () -> getRelease().getStartedCount() == MAX_PARALLEL_JOBS);
+    cluster.runUntil(
+        "the limit is reached", SECOND, () -> getRelease().getStartedCount() == MAX_PARALLEL_JOBS);
 
     assertThat(startApply(second, getRelease().getGeneration())).isEqualTo(Code.CONFLICT);
     assertThat(changeLeadersUntilEnd(new SplittableRandom(1))).isEqualTo(Status.SUCCEEDED);
@@ -107,7 +110,8 @@ class ReleaseTest extends DirectedTest {
     startCluster(3, 3);
     requireAllLeases();
     startApply(uploadChanges(createServices("v1")), 0);
-    cluster.runUntil("the first apply ends", 20 * SECOND, () -> !Releases.isUnfinished(getRelease()));
+    cluster.runUntil(
+        "the first apply ends", 20 * SECOND, () -> !Releases.isUnfinished(getRelease()));
     cluster.committedLog.addObserver((_, _, _) ->
         assertThat(
                 Streams.stream(cluster.getState().getJobs())
@@ -120,7 +124,10 @@ class ReleaseTest extends DirectedTest {
     for (int count = 0; Releases.isUnfinished(getRelease()); count++) {
       assertThat(count).as("leader changes until the release ends").isLessThan(30);
       cluster.runFor(random.nextLong(SECOND));
-      cluster.runUntil("all servers serve", 20 * SECOND, () -> cluster.servers.stream().allMatch(Server::isServing));
+      cluster.runUntil(
+          "all servers serve",
+          20 * SECOND,
+          () -> cluster.servers.stream().allMatch(Server::isServing));
       leaderChangeCount += Releases.isUnfinished(getRelease()) ? 1 : 0;
       changeLeader();
     }
@@ -131,7 +138,8 @@ class ReleaseTest extends DirectedTest {
   private static List<JobSpec.Builder> createServices(String command) {
     List<JobSpec.Builder> specs = new ArrayList<>();
     for (int index = 0; index < JOB_COUNT; index++) {
-      JobSpec.Builder spec = setCommand(Jobs.createService("job-%02d".formatted(index), 1), command);
+      JobSpec.Builder spec =
+          setCommand(Jobs.createService("job-%02d".formatted(index), 1), command);
       spec.getUpdateBuilder().setMinHealthyMs(1_000).setAutoRevert(true);
       specs.add(spec);
     }
@@ -143,18 +151,21 @@ class ReleaseTest extends DirectedTest {
     ReleaseCommand.Stage.Builder stage =
         ReleaseCommand.Stage.newBuilder().setChangeSetId(NAME + ":" + ++uploadCount);
     for (JobSpec.Builder spec : specs) {
-      stage.addChanges(preparer.preparePut(PutJob.newBuilder().setSpec(spec).build(), false).change());
+      stage.addChanges(
+          preparer.preparePut(PutJob.newBuilder().setSpec(spec).build(), false).change());
     }
     for (String name : prunedNames) {
       stage.addChanges(preparer.preparePrune(name).change());
     }
-    execute(Command.newBuilder().setRelease(ReleaseCommand.newBuilder().setName(NAME).setStage(stage)));
+    execute(
+        Command.newBuilder().setRelease(ReleaseCommand.newBuilder().setName(NAME).setStage(stage)));
     return ReleaseCheck.checkChanges(cluster.getState(), NAME, stage.getChangeSetId(), false);
   }
 
   private void startRevert() {
     Release release = getRelease();
-    ReleaseCheck check = ReleaseCheck.checkChanges(cluster.getState(), NAME, release.getUndoSetId(), true);
+    ReleaseCheck check =
+        ReleaseCheck.checkChanges(cluster.getState(), NAME, release.getUndoSetId(), true);
     assertThat(startApply(check, release.getGeneration())).isEqualTo(Code.APPLIED);
   }
 

@@ -3,16 +3,16 @@ package dev.tiller.cli.job;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 
-import java.nio.charset.StandardCharsets;
-import java.util.TreeMap;
 import dev.tiller.client.jobfile.VariableFiles;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.worker.supervisor.process.ShellScripts;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,7 +57,8 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
     String text = new String(content, StandardCharsets.ISO_8859_1);
     Map<String, String> selected = new TreeMap<>();
     for (int index = text.indexOf(MARKER); index >= 0; index = text.indexOf(MARKER, index + 1)) {
-      Matcher name = VariableFiles.NAME.matcher(text).region(index + MARKER.length(), text.length());
+      Matcher name =
+          VariableFiles.NAME.matcher(text).region(index + MARKER.length(), text.length());
       if (name.lookingAt() && values.containsKey(name.group())) {
         selected.put(name.group(), values.get(name.group()));
       }
@@ -68,7 +69,8 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
   /** Returns a text that differs for different names or values. */
   public String encodeValues() {
     var text = new StringBuilder();
-    values.forEach((name, value) -> text.append(name).append('=').append(value.length()).append(':').append(value));
+    values.forEach((name, value) ->
+        text.append(name).append('=').append(value.length()).append(':').append(value));
     return text.toString();
   }
 

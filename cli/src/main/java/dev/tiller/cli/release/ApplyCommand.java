@@ -46,7 +46,8 @@ import picocli.CommandLine.Parameters;
     description = "Make the cluster match a directory of job files, as one release.")
 public final class ApplyCommand implements Callable<Integer> {
   /** A release and its jobs by qualified name. {@code summary} is null if it does not exist. */
-  private record RemoteRelease(@Nullable ReleaseSummary summary, Map<String, OwnedJob> jobs, Fingerprints fingerprints) {}
+  private record RemoteRelease(
+      @Nullable ReleaseSummary summary, Map<String, OwnedJob> jobs, Fingerprints fingerprints) {}
 
   @Parameters(
       paramLabel = "DIR",
@@ -151,14 +152,17 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   private boolean mustWait(RemoteRelease remote) {
-    return !roll.isDryRun && remote.summary != null && remote.summary.status() == ReleaseStatus.RUNNING;
+    return !roll.isDryRun
+        && remote.summary != null
+        && remote.summary.status() == ReleaseStatus.RUNNING;
   }
 
   private static List<LocalJob> selectChanged(Map<String, LocalJob> jobs, Fingerprints stored) {
     return jobs.values().stream()
         .filter(job ->
             job.upload() != null
-                && !stored.isUnchanged(job.name(), Objects.requireNonNull(job.upload().fingerprint())))
+                && !stored.isUnchanged(
+                    job.name(), Objects.requireNonNull(job.upload().fingerprint())))
         .toList();
   }
 

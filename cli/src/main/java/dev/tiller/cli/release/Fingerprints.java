@@ -2,14 +2,14 @@ package dev.tiller.cli.release;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import com.google.common.hash.HashFunction;
-import java.util.HashMap;
 import com.google.common.hash.Hashing;
+import dev.tiller.client.model.OwnedJob;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.tiller.client.model.OwnedJob;
 
 /**
  * Tells from the fingerprints of a release's jobs which files need no parsing, and which jobs no
@@ -41,9 +41,7 @@ final class Fingerprints {
 
   /** {@code context} has whatever else the file's jobs depend on. */
   static String hashFile(byte[] content, String context) {
-    return HASH_FUNCTION
-        .hashString(HASH_FUNCTION.hashBytes(content) + context, UTF_8)
-        .toString();
+    return HASH_FUNCTION.hashString(HASH_FUNCTION.hashBytes(content) + context, UTF_8).toString();
   }
 
   static String createFingerprint(byte[] definitionJson, String fileHash, int jobCount) {

@@ -1,9 +1,5 @@
 package dev.tiller.cli.release;
 
-import java.io.InputStream;
-import dev.tiller.client.model.UploadRequest.UploadedJob;
-
-import com.google.common.hash.Hashing;
 import dev.tiller.cli.job.JobVariables;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
@@ -12,9 +8,10 @@ import dev.tiller.client.jobfile.JobFileEntry;
 import dev.tiller.client.jobfile.JobFileException;
 import dev.tiller.client.jobfile.JobFileReader;
 import dev.tiller.client.json.ApiJson;
-import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.UploadRequest.UploadedJob;
 import dev.tiller.core.model.Namespaces;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -71,7 +68,9 @@ final class JobDirectory {
   Map<String, LocalJob> readJobs(List<Path> files, Fingerprints stored) {
     Map<Path, String> problemsByFile = new ConcurrentSkipListMap<>();
     List<LocalJob> jobs =
-        files.parallelStream().flatMap(file -> readFile(file, stored, problemsByFile).stream()).toList();
+        files.parallelStream()
+            .flatMap(file -> readFile(file, stored, problemsByFile).stream())
+            .toList();
     List<String> problems = new ArrayList<>(problemsByFile.values());
     Map<String, LocalJob> jobsByName = LinkedHashMap.newLinkedHashMap(jobs.size());
     List<Supplier<String>> duplicates = new ArrayList<>();
@@ -146,7 +145,8 @@ final class JobDirectory {
     return String.valueOf(path.getFileName()).startsWith(".");
   }
 
-  private List<LocalJob> readFile(Path file, Fingerprints stored, Map<Path, String> problemsByFile) {
+  private List<LocalJob> readFile(
+      Path file, Fingerprints stored, Map<Path, String> problemsByFile) {
     try (InputStream input = Files.newInputStream(file)) {
       return parseFile(file, input.readNBytes(JobFileReader.MAX_FILE_BYTES + 1), stored);
     } catch (JobFileException | CommandException failure) {
@@ -179,7 +179,9 @@ final class JobDirectory {
       byte[] json = ApiJson.MAPPER.writeValueAsBytes(entry.definition());
       String fingerprint = Fingerprints.createFingerprint(json, fileHash, entries.size());
       UploadedJob upload =
-          stored.isUnchanged(name, fingerprint) ? null : new UploadedJob(entry.definition(), fingerprint);
+          stored.isUnchanged(name, fingerprint)
+              ? null
+              : new UploadedJob(entry.definition(), fingerprint);
       jobs.add(new LocalJob(name, file, upload, json.length));
     }
     return jobs;

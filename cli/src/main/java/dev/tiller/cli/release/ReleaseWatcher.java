@@ -1,10 +1,9 @@
 package dev.tiller.cli.release;
 
-import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.cli.support.ClientOptions;
-import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Output;
+import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.client.ReleaseApi;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.ChangeOutcome;

@@ -1,6 +1,5 @@
 package dev.tiller.cli.release;
 
-import java.util.Objects;
 import com.google.common.collect.Lists;
 import dev.tiller.cli.release.JobDirectory.LocalJob;
 import dev.tiller.cli.support.ClientOptions;
@@ -14,6 +13,7 @@ import dev.tiller.client.model.UploadRequest.UploadedJob;
 import dev.tiller.client.model.UploadResponse.CheckedJob;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

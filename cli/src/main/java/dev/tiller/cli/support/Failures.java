@@ -29,7 +29,8 @@ public final class Failures {
         yield getExitCode(request);
       }
       case IOException file -> printError(describeFileFailure(file));
-      case CommandException _, JobFileException _,
+      case CommandException _,
+          JobFileException _,
           InvalidFieldException _,
           TimeoutException _,
           IllegalArgumentException _ ->

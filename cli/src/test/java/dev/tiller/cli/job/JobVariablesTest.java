@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.jobfile.JobFileReader;
+import dev.tiller.client.model.JobDefinition;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 class JobVariablesTest {
   @ParameterizedTest
-  @ValueSource(strings = {"", "null", "1.10", "a\ncount: 9", "\"}, [", "*x # y", "$(var.v)", "$1\\"})
+  @ValueSource(
+      strings = {"", "null", "1.10", "a\ncount: 9", "\"}, [", "*x # y", "$(var.v)", "$1\\"})
   void valueChangesNoStructure(String value) {
     JobDefinition job = parseJob("{name: a, env: {A: $(var.v), command: 'x$(var.v)'}}", value);
 
@@ -34,14 +35,17 @@ class JobVariablesTest {
   void otherSyntaxesAreLeftAlone() {
     String script = "echo ${A} {{b}} $(date) $((1+2)) $$";
 
-    assertThat(parseJob("{name: a, command: [sh, -c, '%s $(var.v)']}".formatted(script), "r/a:1.0").command())
+    assertThat(
+            parseJob("{name: a, command: [sh, -c, '%s $(var.v)']}".formatted(script), "r/a:1.0")
+                .command())
         .containsExactly("sh", "-c", script + " r/a:1.0");
   }
 
   @Test
   void valueThatAScriptWouldInterpretIsRefused() {
     assertThatThrownBy(() -> parseJob("name: a\ncommand:\n- sh\n- -c\n- echo $(var.v)", "a; true"))
-        .hasMessageStartingWith("job.yaml:5: command[2]: the value of variable v has characters that this shell script");
+        .hasMessageStartingWith(
+            "job.yaml:5: command[2]: the value of variable v has characters that this shell script");
   }
 
   @Test
@@ -53,7 +57,8 @@ class JobVariablesTest {
   }
 
   private static JobDefinition parseJob(String text, String value) {
-    return JobFileReader.parseJobs(text.getBytes(UTF_8), "job.yaml", new JobVariables(Map.of("v", value)))
+    return JobFileReader.parseJobs(
+            text.getBytes(UTF_8), "job.yaml", new JobVariables(Map.of("v", value)))
         .getFirst()
         .definition();
   }

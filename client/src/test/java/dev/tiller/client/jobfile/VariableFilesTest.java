@@ -3,14 +3,14 @@ package dev.tiller.client.jobfile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VariableFilesTest {
   private static final Map<String, String> EXPECTED =
@@ -22,9 +22,15 @@ class VariableFilesTest {
   void everyFormatGivesTheValuesAsWritten() throws IOException {
     assertThat(readVariables("v.yaml", "tag: 1.10\nurl: http://a/#b=c\ntext: 'x # y'\nempty: ''"))
         .isEqualTo(EXPECTED);
-    assertThat(readVariables("v.json", "{\"tag\": 1.10, \"url\": \"http://a/#b=c\", \"text\": \"x # y\", \"empty\": \"\"}"))
+    assertThat(
+            readVariables(
+                "v.json",
+                "{\"tag\": 1.10, \"url\": \"http://a/#b=c\", \"text\": \"x # y\", \"empty\": \"\"}"))
         .isEqualTo(EXPECTED);
-    assertThat(readVariables(".env", "\uFEFF# c\r\nexport tag = 1.10 # c\r\n\r\nurl=http://a/#b=c\r\ntext=\"x # y\"\r\nempty=\r\n"))
+    assertThat(
+            readVariables(
+                ".env",
+                "\uFEFF# c\r\nexport tag = 1.10 # c\r\n\r\nurl=http://a/#b=c\r\ntext=\"x # y\"\r\nempty=\r\n"))
         .isEqualTo(EXPECTED);
   }
 

@@ -4,7 +4,6 @@ import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static dev.tiller.core.model.Token.Role.READ;
 import static dev.tiller.server.http.routing.Route.defineRoute;
 
-import java.util.Optional;
 import com.google.common.collect.Streams;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ApplyRequest;
@@ -34,6 +33,7 @@ import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.ReleaseViews;
 import dev.tiller.server.jobspec.Fields;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -103,10 +103,12 @@ public final class ReleaseEndpoints {
                 PATH + "/revert",
                 DEPLOY,
                 "revertRelease",
-                "Return a release's jobs to what they were").withParameters(EXPECTED_NUMBER)
+                "Return a release's jobs to what they were")
+            .withParameters(EXPECTED_NUMBER)
             .withBody(RevertReleaseRequest.class)
             .buildJson(ReleaseStart.class, ReleaseStarts::revertRelease),
-        defineRoute("POST", PATH + "/halt", DEPLOY, "haltRelease", "Submit no further change").withParameters(EXPECTED_NUMBER)
+        defineRoute("POST", PATH + "/halt", DEPLOY, "haltRelease", "Submit no further change")
+            .withParameters(EXPECTED_NUMBER)
             .buildJson(
                 Acknowledgement.class,
                 exchange -> Results.submitAndAcknowledge(exchange, createHalt(exchange))),
@@ -115,7 +117,8 @@ public final class ReleaseEndpoints {
                 PATH + "/promote",
                 DEPLOY,
                 "promoteRelease",
-                "Promote the canaries of the present apply").withParameters(EXPECTED_NUMBER)
+                "Promote the canaries of the present apply")
+            .withParameters(EXPECTED_NUMBER)
             .buildJson(
                 Acknowledgement.class,
                 exchange ->
@@ -151,7 +154,8 @@ public final class ReleaseEndpoints {
 
   static Command.Builder createCommand(
       Exchange exchange, String auditAction, ReleaseCommand.Builder command) {
-    Optional.ofNullable(exchange.findParameter(EXPECTED_NUMBER)).ifPresent(command::setExpectedNumber);
+    Optional.ofNullable(exchange.findParameter(EXPECTED_NUMBER))
+        .ifPresent(command::setExpectedNumber);
     return Command.newBuilder()
         .setRelease(command.setName(getReleaseName(exchange)))
         .setAudit(AuditRecord.newBuilder().setAction(auditAction));
