@@ -43,8 +43,7 @@ public final class GuardedReconciler implements Placer.Client {
   }
 
   @Override
-  public @Nullable WorkerRequest fillSlots(String jobName, List<Integer> workerIds) {
-    return reconciler.fillSlots(jobName, workerIds);
+  public List<WorkerRequest> fillSlots(String jobName, long revision, List<Integer> workerIds) { return reconciler.fillSlots(jobName, revision, workerIds);
   }
 
   @Override

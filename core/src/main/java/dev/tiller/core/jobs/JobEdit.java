@@ -105,6 +105,11 @@ public final class JobEdit {
     putSlot(expediteIfForced(TaskEnds.orderStop(job, slot, reason, proposed.getWallMillis())));
   }
 
+  /** Stops the slot's task, whose successor is to have the target revision. */
+  void vacateSlot(Slot slot) {
+    stopTask(slot.toBuilder().setDesiredRevision(goal.target().getRevision()).build(), StopReason.UPDATED);
+  }
+
   private Slot expediteIfForced(Slot slot) {
     return job.record().getStopForced() ? ExpeditedStops.expediteStops(job, slot) : slot;
   }
@@ -261,7 +266,7 @@ public final class JobEdit {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
 
-    Slot placed = slot.setTask(task).build();
+    Slot placed = slot.setTask(task).clearDesiredRevision().build();
     putSlot(placed);
     if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {
       placements.requireWorker(workerId);

@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.jobs.rollout.DesiredRevisions;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
@@ -83,9 +84,6 @@ public record JobGoal(
     return target.getSpec();
   }
 
-  JobVersion getVacancyVersion(SlotFlag vacancyFlag) {
-    return vacancyFlag == SlotFlag.STABLE_VACANCY ? stable : target;
-  }
 
   /** Returns whether new slots get another revision than the target's. */
   public boolean isHeld() {
@@ -122,14 +120,7 @@ public record JobGoal(
 
   /** See {@link SlotFlag#RESTORED}. */
   boolean isRestored(Slot slot) {
-    if (!wasRestored(slot) || stable.getRevision() == target.getRevision()) {
-      return false;
-    }
-    TaskEnd end = slot.getLastEnd();
-    return slot.hasTask()
-        ? slot.getTask().getRevision() != target.getRevision()
-        : end.getReason() != StopReason.UPDATED
-            && (end.getRevision() != target.getRevision() || slot.getFailureCount() == 0);
+    return wasRestored(slot) && stable.getRevision() != target.getRevision() && !desiresTarget(slot);
   }
 
   /** Also returns true if the rollout has updated {@code slot} again since. */
@@ -137,13 +128,10 @@ public record JobGoal(
     return slot.getRestoredRolloutVersion() == job.record().getRollout().getVersion();
   }
 
-  /** Returns whether the empty {@code slot} continues with the target version. */
-  boolean isUpdating(Slot slot) {
-    TaskEnd end = slot.getLastEnd();
-    return !isRestored(slot)
-        && !(isHeld() && isExtra(slot.getIndex()))
-        && (end.getRevision() == target.getRevision()
-            || (end.getReason() == StopReason.UPDATED && !isLimitedToCanaries()));
+  /** Returns whether {@code slot} continues with the target version even if the rollout is held. */
+  boolean desiresTarget(Slot slot) {
+    return DesiredRevisions.desiresCurrentRevision(job, slot, target.getRevision())
+        && !(isExtra(slot.getIndex()) && isHeld());
   }
 
   /**
@@ -195,7 +183,7 @@ public record JobGoal(
   /** Returns whether the slot's volume keeps it on one worker. */
   public boolean isPinned(@Nullable Slot slot) {
     return slot != null
-        && (isPinned(slot, getSpec()) || (isPinned(slot, fallback.getSpec()) && !isUpdating(slot)));
+        && (isPinned(slot, getSpec()) || (isPinned(slot, fallback.getSpec()) && !desiresTarget(slot)));
   }
 
   /** Returns whether a task of {@code spec} cannot start, because its worker lacks the volume. */

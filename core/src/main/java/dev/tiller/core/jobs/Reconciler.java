@@ -131,35 +131,31 @@ public final class Reconciler {
     untrackJob(name);
     queue.cancelTimers(name);
     placements.setSystemJob(name, null);
-    placements.setRequest(name, null);
+    placements.setRequests(name, List.of());
   }
 
   /** Implements {@link Placer.Client#fillSlots}. */
-  public @Nullable WorkerRequest fillSlots(String name, List<Integer> workerIds) {
+  public List<WorkerRequest> fillSlots(String name, long revision, List<Integer> workerIds) {
     JobState job = proposed.getState().findJob(name);
     JobGoal goal = job == null ? null : JobGoal.of(job);
     if (goal == null
         || !goal.active()
         || !goal.job().record().getQuarantineReason().isEmpty()
-        || holdJob(goal)) {
-      return null;
-    }
+        || holdJob(goal)) { return List.of(); }
     if (SystemVolumes.moveVolumes(proposed, goal, () -> workerIds.stream().mapToInt(id -> id))) {
-      queue.markDirty(name);
-      return null;
-    }
+      queue.markDirty(name); return List.of(); }
     TrackedJob tracked = trackJob(goal);
     SlotTable table = tracked.table;
     boolean current = refreshTable(goal, tracked) != null;
     SlotClassifier classifier = createClassifier(goal, tracked);
     var edit = new JobEdit(proposed, goal, tracked, placements);
     var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
-    if (goal.strategy().hasSlotPerWorker()) {
-      decisions.fillWorkerSlots(classifier, workerIds);
+    Vacancies vacancies = revision == goal.stable().getRevision() && revision != goal.target().getRevision() ? Vacancies.ofStable(goal, table) : Vacancies.ofTarget(goal, table);
+ if (goal.strategy().hasSlotPerWorker()) { decisions.fillWorkerSlots(classifier, vacancies, workerIds);
     } else {
       // Only a current table tells which extra slots are needed.
       int indexLimit = current ? Integer.MAX_VALUE : goal.getSpec().getCount();
-      decisions.fillVacancies(classifier, workerIds, indexLimit);
+      decisions.fillVacancies(classifier, vacancies, workerIds, indexLimit);
     }
     proposed.addWork(classifier.getWork());
     JobGoal edited = commitEdit(goal, edit);
@@ -170,7 +166,7 @@ public final class Reconciler {
       queue.setLarge(name, isLarge(table));
       untrackIfAtRest(edited, tracked);
     }
-    return WorkerRequests.createRequest(proposed, edited, tracked);
+    return WorkerRequests.createRequests(proposed, edited, tracked);
   }
 
   private void reconcileSlots(JobGoal goal, TrackedJob tracked) {
@@ -264,7 +260,7 @@ public final class Reconciler {
     }
     untrackIfAtRest(goal, tracked);
     if (!goal.active()) {
-      placements.setRequest(name, null);
+      placements.setRequests(name, List.of());
       reconcileInactiveJob(goal.job(), table);
     } else if (isEmptyChild(goal, table)) {
       finishJob(goal.job(), true, "the count is 0, so no slot has completed");
@@ -274,7 +270,7 @@ public final class Reconciler {
       updateBlockedReason(goal, table);
       endRebalance(goal, tracked);
       requestWorkers(goal, tracked);
-      alternateVersions(goal, table);
+      
     }
   }
 
@@ -297,18 +293,6 @@ public final class Reconciler {
     }
   }
 
-  private void alternateVersions(JobGoal goal, SlotTable table) {
-    String name = goal.job().name();
-
-    long delayMillis =
-        table.canaries.alternateVersions(
-            goal, proposed.getNowNanos(), placements.isAwaitingVictims(name));
-    if (delayMillis == 0) {
-      queue.markDirty(name);
-    } else if (delayMillis != Long.MAX_VALUE) {
-      queue.markDirtyAfter(name, delayMillis);
-    }
-  }
 
   private void requestWorkers(JobGoal goal, TrackedJob tracked) {
     SlotTable table = tracked.table;
@@ -316,13 +300,12 @@ public final class Reconciler {
     if (!isHeld && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
       announceRequest(goal, table);
     } else {
-      placements.setRequest(
-          goal.job().name(), isHeld ? null : WorkerRequests.createRequest(proposed, goal, tracked));
+      placements.setRequests( goal.job().name(), isHeld ? List.of() : WorkerRequests.createRequests(proposed, goal, tracked));
     }
   }
 
   private void announceRequest(JobGoal goal, SlotTable table) {
-    JobSpec spec = goal.getVacancyVersion(table.getFirstVacancyFlag()).getSpec();
+    JobSpec spec = table.hasAny(STABLE_VACANCY.mask) ? goal.stable().getSpec() : goal.getSpec();
     placements.announceRequest(goal.job().name(), spec, table.countVacancies());
   }
 
@@ -482,11 +465,11 @@ public final class Reconciler {
   private void updateBlockedReason(JobGoal goal, SlotTable table) {
     Job record = goal.job().record();
     String reason = WaitReasons.explainEmptySlots(goal.job(), table);
-    if (table.countVacancies() == 0 && !record.getBlockedReason().equals(reason)) {
+    boolean hasVacancies = Vacancies.hasAny(goal, table);
+ if (!hasVacancies && !record.getBlockedReason().equals(reason)) {
       writeRecord(
           goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());
-    } else if (table.countVacancies() > 0
-        && heldJobs.isClusterHeld()
+    } else if (hasVacancies && heldJobs.isClusterHeld()
         && !record.getBlockedReason().equals(WaitReasons.START_HOLD)) {
       writeRecord(
           goal.job().name(),
@@ -521,7 +504,7 @@ public final class Reconciler {
     if (goal.active() && !holdJob(goal)) {
       announceRequest(goal, table);
     } else {
-      placements.setRequest(name, null);
+      placements.setRequests(name, List.of());
     }
   }
 

@@ -27,7 +27,7 @@ import static dev.tiller.core.jobs.SlotFlag.REGULAR;
 import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
 import static dev.tiller.core.jobs.SlotFlag.RESTORED;
 import static dev.tiller.core.jobs.SlotFlag.RETAINED;
-import static dev.tiller.core.jobs.SlotFlag.SELECTED_CANARY;
+import static dev.tiller.core.jobs.SlotFlag.PENDING_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.SIGNAL_DUE;
 import static dev.tiller.core.jobs.SlotFlag.SILENT;
 import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
@@ -45,7 +45,7 @@ import static dev.tiller.core.jobs.SlotFlag.UPDATED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BLOCKED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_DEFERRED;
-import static dev.tiller.core.jobs.SlotFlag.VACATED_CANDIDATE;
+import static dev.tiller.core.jobs.SlotFlag.HEALTHY_CANARY;
 
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.TaskEnds;
@@ -94,8 +94,7 @@ public final class SlotClassifier {
           SILENT,
           COMPLETED,
           ABANDONED,
-          CANARY_CANDIDATE,
-          VACATED_CANDIDATE,
+          CANARY_CANDIDATE, PENDING_CANARY,
           UPDATE_DEFERRED,
           PRIOR_VACANCY,
           MOVING,
@@ -116,7 +115,7 @@ public final class SlotClassifier {
       long stableRevision,
       boolean limitedToCanaries,
       boolean retainsSlots,
-      boolean awaitsManualPromotion,
+      boolean needsManualPromotion,
       long rolloutVersion,
       RestartPolicy restart,
       long progressDeadlineMillis,
@@ -160,8 +159,7 @@ public final class SlotClassifier {
             goal.stable().getRevision(),
             goal.isLimitedToCanaries(),
             strategy.hasSlotPerWorker() && goal.isTargetUnproven(),
-            job.record().getRollout().getStatus() == Rollout.Status.AWAITING_PROMOTION
-                && !spec.getUpdate().getAutoPromote(),
+            job.record().hasRollout() && !job.record().getRollout().getPromoted() && !spec.getUpdate().getAutoPromote(),
             job.record().getRollout().getVersion(),
             spec.getRestart(),
             spec.getUpdate().getProgressDeadlineMs(),
@@ -204,8 +202,8 @@ public final class SlotClassifier {
     return delayMillis;
   }
 
-  /** If {@code selected} is true, a candidate is classified as a canary. */
-  long classifySlot(int index, int extraCount, boolean selected) {
+  
+  long classifySlot(int index, int extraCount) {
     work += workPerSlot;
     delayMillis = Long.MAX_VALUE;
     Slot slot = job.slots().get(index);
@@ -214,6 +212,7 @@ public final class SlotClassifier {
       return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
     }
     flags |= slot == null ? 0 : classifyHealthRestart(slot);
+    flags |= isHealthyCanary(slot) ? HEALTHY_CANARY.mask | UPDATE_BEGUN.mask : 0;
     if (slot != null && slot.hasTask()) {
       flags |= classifyPosition(index, slot.getTask());
       flags |= goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
@@ -221,7 +220,7 @@ public final class SlotClassifier {
     if (strategy.isRegular(state, spec, index, slot)) {
       return flags
           | REGULAR.mask
-          | applyExemption(index, slot, classifyDesiredSlot(index, slot, selected));
+          | applyExemption(index, slot, classifyDesiredSlot(index, slot));
     }
     if (strategy.hasSlotPerWorker()) {
       return flags | classifyIneligibleSlot(index, slot);
@@ -232,7 +231,10 @@ public final class SlotClassifier {
     return flags | classifyExtraSlot(index, slot);
   }
 
-  private long classifyHealthRestart(Slot slot) {
+  private boolean isHealthyCanary(@Nullable Slot slot) {
+    return slot != null && inputs.needsManualPromotion() && CanaryHealth.isHealthyCanary(state, job, slot) ; }
+
+ private long classifyHealthRestart(Slot slot) {
     Task task = slot.getTask();
     if (task.getCheckFailure() == CheckFailure.AT_THRESHOLD && !Slots.isStopping(task)) {
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -254,7 +256,7 @@ public final class SlotClassifier {
   }
 
   private long classifyExtraSlot(int index, @Nullable Slot slot) {
-    long desired = classifyDesiredSlot(index, slot, false);
+    long desired = classifyDesiredSlot(index, slot);
     if (slot != null && goal.isHeld()) {
       // An unavailable task of a third revision gives way to one of the stable version.
       boolean isStable = slot.getTask().getRevision() == inputs.stableRevision();
@@ -293,12 +295,7 @@ public final class SlotClassifier {
     }
     // A canary that was healthy keeps its record until its worker returns, so that no further
     // slot is updated.
-    boolean isCanary =
-        inputs.awaitsManualPromotion()
-            && slot != null
-            && CanaryHealth.wasHealthy(slot)
-            && goal.isUpdating(slot);
-    return UNPLACEABLE.mask | (isCanary ? UPDATE_BEGUN.mask : surplus);
+    return UNPLACEABLE.mask | (isHealthyCanary(slot) ? 0 : surplus);
   }
 
   private boolean mayRetainTask(int index, Task task) {
@@ -355,10 +352,10 @@ public final class SlotClassifier {
     return flags | (mayStay ? keptFlag : SURPLUS).mask;
   }
 
-  private long classifyDesiredSlot(int index, @Nullable Slot slot, boolean selected) {
+  private long classifyDesiredSlot(int index, @Nullable Slot slot) {
     long flags;
     if (slot == null || !slot.hasTask()) {
-      flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot, selected);
+      flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot);
       boolean isVacant = TARGET_VACANCY.isIn(flags) || SlotFlag.VOLUME_MISSING.isIn(flags);
       flags |= PRIOR_VACANCY.maskIf(isVacant && wasEmptyBeforeRollout(index, slot));
     } else {
@@ -464,8 +461,7 @@ public final class SlotClassifier {
                 && EquivalentRevisions.isEquivalent(job, task.getRevision()))
             && !isCompleted(slot);
     return UNAVAILABLE.mask
-        | UPDATE_BEGUN.maskIf(
-            reason == StopReason.UPDATED || task.getRevision() == inputs.targetRevision())
+        | UPDATE_BEGUN.maskIf(goal.desiresTarget(slot))
         | MOVING.maskIf(reason == StopReason.REBALANCED)
         | REPLACEABLE.maskIf(replaceable);
   }
@@ -525,29 +521,25 @@ public final class SlotClassifier {
         | UPDATE_DEFERRED.maskIf(departure == Departure.AT_DEADLINE);
   }
 
-  private long classifyEmptySlot(int index, @Nullable Slot slot, boolean selected) {
+  private long classifyEmptySlot(int index, @Nullable Slot slot) {
     if (slot != null && isCompleted(slot)) {
       return COMPLETED.mask;
     } else if (slot != null && goal.isRestored(slot)) {
       return classifyStableRestart(index, slot);
     }
-    StopReason reason = slot == null ? StopReason.NONE : slot.getLastEnd().getReason();
-    long flags = MOVING.maskIf(reason == StopReason.REBALANCED);
-    if (slot != null && goal.isUpdating(slot)) {
-      return flags | UPDATE_BEGUN.mask | classifyRestart(index, slot, goal.target());
+    long flags = MOVING.maskIf(slot != null && slot.getLastEnd().getReason() == StopReason.REBALANCED);
+    if (slot != null && goal.desiresTarget(slot)) {
+      boolean isPending = slot.getLastEnd().getRevision() != inputs.targetRevision();
+      return flags
+          | UPDATE_BEGUN.mask
+          | PENDING_CANARY.maskIf(inputs.limitedToCanaries() && isPending)
+          | classifyRestart(index, slot, goal.target());
     } else if (!goal.isHeld()) {
       return flags | classifyRestart(index, slot, goal.target());
-    } else if (inputs.limitedToCanaries()
-        && (slot == null || !goal.isVolumeMissing(state, slot, spec))) {
-      if (selected) {
-        return flags
-            | SELECTED_CANARY.mask
-            | UPDATE_BEGUN.mask
-            | classifyRestart(index, slot, goal.target());
-      }
-      flags |= (reason == StopReason.UPDATED ? VACATED_CANDIDATE : CANARY_CANDIDATE).mask;
     }
-    return flags | classifyStableRestart(index, slot);
+    boolean isCandidate =
+        inputs.limitedToCanaries() && (slot == null || !goal.isVolumeMissing(state, slot, spec));
+    return flags | CANARY_CANDIDATE.maskIf(isCandidate) | classifyStableRestart(index, slot);
   }
 
   /** A system job's slot stays empty if the stable version excludes its worker. */

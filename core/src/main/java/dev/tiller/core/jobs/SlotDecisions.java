@@ -43,6 +43,9 @@ final class SlotDecisions {
   private final SlotTable table;
   private final JobEdit edit;
 
+  /** How many more slots may start an unpromoted revision, other than their newest task's. */
+  private int missingCanaryCount;
+
   SlotDecisions(
       ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
     this.proposed = proposed;
@@ -51,6 +54,7 @@ final class SlotDecisions {
     this.tracked = tracked;
     this.table = tracked.table;
     this.edit = edit;
+    this.missingCanaryCount = table.isCurrent() ? AvailabilityBudget.countMissingCanaries(goal, table) : -1;
   }
 
   void endShutdownDelays() {
@@ -194,7 +198,7 @@ final class SlotDecisions {
           if (moves.contains(slot.getTask().getId())
               || EquivalentRevisions.isListed(goal.job(), slot.getTask().getRevision())
               || !edit.replaceTask(slot, goal.target())) {
-            edit.stopTask(slot, StopReason.UPDATED);
+            edit.vacateSlot(slot);
           }
         };
     forEachSlot(SlotFlag.OBSOLETE, updateTask);
@@ -283,11 +287,14 @@ final class SlotDecisions {
   }
 
   /** Starts the job's task on each of {@code workerIds} whose slot is a vacancy. */
-  void fillWorkerSlots(SlotClassifier classifier, List<Integer> workerIds) {
+  void fillWorkerSlots(SlotClassifier classifier, Vacancies vacancies, List<Integer> workerIds) {
     for (int workerId : workerIds) {
       table.refreshSlot(classifier, workerId);
       if (table.hasFlag(workerId, SlotFlag.LOCAL_VACANCY) && !edit.hasEdited(workerId)) {
         startOnOwnWorker(workerId);
+      }
+      if (!table.hasFlag(workerId, vacancies.flag()) && vacancies.containsSlot(workerId) && !edit.hasEdited(workerId)) {
+        startTask(workerId, vacancies.version(), workerId);
       }
     }
   }
@@ -296,24 +303,22 @@ final class SlotDecisions {
    * Fills vacancies below {@code indexLimit}, each on its own worker or on one of {@code
    * workerIds}.
    */
-  void fillVacancies(SlotClassifier classifier, List<Integer> workerIds, int indexLimit) {
+  void fillVacancies(SlotClassifier classifier, Vacancies vacancies, List<Integer> workerIds, int indexLimit) {
     Deque<Integer> offered = new ArrayDeque<>(workerIds);
-    SlotFlag flag = table.getFirstVacancyFlag();
-    BooleanSupplier fillsLastAttempts = Suppliers.memoize(this::requestsLastAttempts)::get;
+    JobVersion version = vacancies.version();
+    BooleanSupplier fillsLastAttempts = Suppliers.memoize(() -> requestsLastAttempts(vacancies))::get;
     Supplier<Multiset<String>> offeredNames = Suppliers.memoize(() -> collectWorkerNames(offered));
     Supplier<Deque<Integer>> destinationIds = Suppliers.memoize(this::listDestinations);
     // A start on the slot's own worker uses no offer, so the offers alone do not bound the edit.
     int maxWrittenCount = JobEdit.MAX_SLOT_COUNT + 2 * workerIds.size();
     boolean needsPass = false;
-    int index = table.findNext(flag, 0);
-    for (int count = 0;
+    int index = vacancies.findNext(0); for (int count = 0;
         index >= 0
             && index < indexLimit
             && !offered.isEmpty()
             && edit.getWrittenSlots().size() < maxWrittenCount
             && count < workerIds.size() + goal.getVacancyWindow();
-        count++, index = table.findNext(flag, index + 1)) {
-      Slot slot = goal.job().slots().get(index);
+        count++, index = vacancies.findNext(index + 1)) { Slot slot = goal.job().slots().get(index);
       // Once the edit is full, each offer admits one pinned slot. The next pass starts the others.
       if (edit.isFull()
           && slot != null
@@ -327,28 +332,25 @@ final class SlotDecisions {
         table.refreshSlot(classifier, index);
       }
       boolean needsWorker =
-          table.hasFlag(index, flag)
-              && !edit.hasEdited(index)
-              && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
+          vacancies.containsSlot(index) && mayStart(index, version) && !edit.hasEdited(index) && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;
-        if (offered.remove(goal.findOwnWorkerId(proposed.getState(), index, slot))) {
-          startOnOwnWorker(index);
-        }
+        int workerId = goal.findOwnWorkerId(proposed.getState(), index, slot);
+ if (offered.remove(workerId)) { startTask(index, version, workerId); }
       }
       if (needsWorker && slot != null && goal.isOnLastAttempt(slot)) {
         needsWorker = fillsLastAttempts.getAsBoolean();
       }
       // A job that waits for an extra slot is offered the worker that a moved task has just left.
       if (needsWorker && table.hasFlag(index, SlotFlag.MOVING) && isBlocked()) {
-        needsWorker = !startOnDestination(index, destinationIds.get());
+        needsWorker = !startOnDestination(index, version, destinationIds.get());
         needsPass |= !needsWorker;
       }
       while (needsWorker && !offered.isEmpty()) {
         int workerId = offered.remove();
         needsWorker =
             startPinnedVacancy(classifier, workerId)
-                || !edit.startTask(index, getVacancyVersion(index), workerId);
+                || !startTask(index, version, workerId);
       }
     }
     if (needsPass) {
@@ -367,9 +369,9 @@ final class SlotDecisions {
   }
 
   /** Removes the workers that it tries from {@code workerIds}. */
-  private boolean startOnDestination(int index, Deque<Integer> workerIds) {
+  private boolean startOnDestination(int index, JobVersion version, Deque<Integer> workerIds) {
     while (!workerIds.isEmpty() && !edit.isFull()) {
-      if (edit.startTask(index, getVacancyVersion(index), workerIds.remove())) {
+      if (startTask(index, version, workerIds.remove())) {
         return true;
       }
     }
@@ -396,8 +398,7 @@ final class SlotDecisions {
   }
 
   /** Otherwise the offered workers were chosen without regard to where a slot has failed. */
-  private boolean requestsLastAttempts() {
-    WorkerRequest request = WorkerRequests.createRequest(proposed, goal, tracked);
+  private boolean requestsLastAttempts(Vacancies vacancies) { WorkerRequest request = WorkerRequests.createRequest(proposed, goal, tracked, vacancies);
     return request != null && !request.failedWorkerIds().isEmpty();
   }
 
@@ -405,7 +406,7 @@ final class SlotDecisions {
     Slot slot = goal.job().slots().get(index);
     int workerId = goal.findOwnWorkerId(proposed.getState(), index, slot);
     if (!edit.mustLeave(slot, workerId)
-        && edit.startTask(index, getVacancyVersion(index), workerId)) {
+        && startTask(index, getVacancyVersion(index), workerId)) {
       return true;
     }
     clearFlag(index, SlotFlag.LOCAL_VACANCY);
@@ -414,6 +415,24 @@ final class SlotDecisions {
       clearFlag(index, SlotFlag.STABLE_VACANCY);
     }
     return false;
+  }
+
+  private boolean startTask(int index, JobVersion version, int workerId) {
+    if (!mayStart(index, version) || !edit.startTask(index, version, workerId)) {
+      return false;
+    }
+    missingCanaryCount -= isCandidate(index, version) ? 1 : 0;
+    return true;
+  }
+
+  private boolean mayStart(int index, JobVersion version) {
+    return isCandidate(index, version)
+        ? missingCanaryCount > 0
+        : missingCanaryCount >= 0 || !table.hasFlag(index, SlotFlag.PENDING_CANARY);
+  }
+
+  private boolean isCandidate(int index, JobVersion version) {
+    return table.hasFlag(index, SlotFlag.CANARY_CANDIDATE) && version.getRevision() == goal.target().getRevision();
   }
 
   private JobVersion getVacancyVersion(int index) {

@@ -1,6 +1,6 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.jobs.rollout.CanarySlots;
+import dev.tiller.core.jobs.rollout.CanaryHealth;
 
 /**
  * What is true of one slot. A regular slot is one that the spec asks for; an extra slot is one that
@@ -27,7 +27,7 @@ public enum SlotFlag {
   UNAVAILABLE,
   /** Its task is starting, or is stopping and will get a successor. */
   STARTING,
-  /** It has given up its old task for the target revision. Any slot with a canary has it too. */
+  /** It desires the target revision. Any slot with a canary has it too. */
   UPDATE_BEGUN,
   /** It is available with the target revision. */
   UPDATED,
@@ -38,12 +38,12 @@ public enum SlotFlag {
   COMPLETED,
   /** It has used up its restart attempts. */
   ABANDONED,
-  /** It is empty and outside the canaries. See {@link CanarySlots}. */
+  /** It is empty and outside the canaries, but may become one. See {@link Vacancies}. */
   CANARY_CANDIDATE,
-  /** The same, and a rollout has stopped its last task. */
-  VACATED_CANDIDATE,
-  /** It is empty, and was selected as a canary. */
-  SELECTED_CANARY,
+  /** It is empty, and desires an unpromoted revision that it has not run yet. */
+  PENDING_CANARY,
+  /** It counts towards a promotion by a user. See {@link CanaryHealth}. */
+  HEALTHY_CANARY,
   /** It failed with the target revision, perhaps because of its worker, and runs the stable one. */
   RESTORED,
   /** It is updated only once the target revision is healthy in another slot. */

@@ -1,7 +1,7 @@
 package dev.tiller.core.jobs;
 
 import dev.tiller.core.controller.queue.TimerSet;
-import dev.tiller.core.jobs.rollout.CanarySlots;
+
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.collections.IntTrie;
@@ -21,7 +21,7 @@ public final class SlotTable {
 
   private static final long[] NO_FLAGS = {};
 
-  public final CanarySlots canaries = new CanarySlots(this);
+  
 
   private final int[] counts = new int[SlotFlag.COUNT];
   private @Nullable BitSet @Nullable [] indexesByFlag;
@@ -102,13 +102,6 @@ public final class SlotTable {
     return newestUpdatedTaskId;
   }
 
-  /** Returns the kind of vacancy for which the job asks for workers now. */
-  public SlotFlag getFirstVacancyFlag() {
-    return getCount(SlotFlag.STABLE_VACANCY) > 0
-            && !(canaries.isTargetPreferred() && getCount(SlotFlag.TARGET_VACANCY) > 0)
-        ? SlotFlag.STABLE_VACANCY
-        : SlotFlag.TARGET_VACANCY;
-  }
 
   /** Clears {@code flag} until the slot is classified again, so that an attempt is not repeated. */
   void clearFlag(int index, SlotFlag flag) {
@@ -122,6 +115,10 @@ public final class SlotTable {
   public void setExtraCount(int newCount) {
     invalidateRange(regularCount + extraCount, regularCount + newCount);
     extraCount = newCount;
+  }
+
+  boolean isCurrent() {
+    return staleIndexes.isEmpty();
   }
 
   boolean isStale(int index) {
@@ -167,13 +164,9 @@ public final class SlotTable {
 
   /** Classifies one slot. {@link #refreshSlots} must have seen {@code classifier}. */
   void refreshSlot(SlotClassifier classifier, int index) {
-    refreshSlot(classifier, index, hasFlag(index, SlotFlag.SELECTED_CANARY));
-  }
-
-  /** The same, and sets whether the slot is a canary for as long as it stays a candidate. */
-  public void refreshSlot(SlotClassifier classifier, int index, boolean selected) {
+    
     staleIndexes.clear(index);
-    setFlags(index, classifier.classifySlot(index, extraCount, selected));
+    setFlags(index, classifier.classifySlot(index, extraCount));
     Slot updated = hasFlag(index, SlotFlag.UPDATED) ? classifier.getSlots().get(index) : null;
     if (updated != null && updated.getFailureCount() == 0) {
       newestUpdatedTaskId = Math.max(newestUpdatedTaskId, updated.getTask().getId());

@@ -14,6 +14,11 @@ public final class TrackedJob {
     private boolean running;
     private long startNanos;
 
+    public void start(long startNanos) {
+      this.running = true;
+      this.startNanos = startNanos;
+    }
+
     public void reset() {
       running = false;
     }
@@ -40,8 +45,7 @@ public final class TrackedJob {
   public int progressCount;
   public long progressTaskId;
 
-  /** The newest stopped task for whose successor a rollout has ceased to await promotion. */
-  public long resumedForTaskId;
+  
 
   /** Whether {@link #progress} has passed the job's deadline, but not that of a starting task. */
   public boolean isProgressExtended;

@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import java.util.Objects;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.counted.SlotReservations;
 import dev.tiller.core.model.Constraint;
@@ -15,26 +16,34 @@ import org.jspecify.annotations.Nullable;
 final class WorkerRequests {
   private WorkerRequests() {}
 
+  /** Returns one request for each revision that has vacancies, that of the stable version first. */
+  static List<WorkerRequest> createRequests(ProposedState proposed, JobGoal goal, TrackedJob tracked) {
+    if (!Vacancies.hasAny(goal, tracked.table)) {
+      return List.of();
+    }
+    WorkerRequest stable = createRequest(proposed, goal, tracked, Vacancies.ofStable(goal, tracked.table));
+    WorkerRequest target = createRequest(proposed, goal, tracked, Vacancies.ofTarget(goal, tracked.table));
+    if (stable == null || target == null) {
+      return List.of(Objects.requireNonNull(stable == null ? target : stable));
+    }
+    return List.of(stable, target);
+  }
+
   /**
-   * Returns null if the job has no vacancy. Slots that volumes pin are requested once no other
+   * Returns null if there is no vacancy. Slots that volumes pin are requested once no other
    * waits; until then they take those of the offered workers that are theirs. Slots on their last
    * attempt come before those, but after the others, which need not avoid their workers.
    */
   static @Nullable WorkerRequest createRequest(
-      ProposedState proposed, JobGoal goal, TrackedJob tracked) {
-    SlotTable table = tracked.table;
-    if (table.countVacancies() == 0) {
-      return null;
-    }
-    SlotFlag flag = table.getFirstVacancyFlag();
+      ProposedState proposed, JobGoal goal, TrackedJob tracked, Vacancies vacancies) { if (vacancies.countTasks() == 0) { return null; }
     List<Integer> avoidedWorkerIds = new ArrayList<>();
     List<Integer> failedWorkerIds = new ArrayList<>();
     boolean hasVacatedWorker = false;
     List<String> pinnedWorkerNames = new ArrayList<>();
     int examinedCount = 0;
-    for (int index = table.findNext(flag, 0);
+    for (int index = vacancies.findNext(0);
         index >= 0 && examinedCount < goal.getVacancyWindow();
-        index = table.findNext(flag, index + 1)) {
+        index = vacancies.findNext(index + 1)) {
       examinedCount++;
       Slot slot = goal.job().slots().get(index);
       if (slot != null && goal.isPinned(slot)) {
@@ -47,11 +56,11 @@ final class WorkerRequests {
       }
     }
     proposed.addWork(examinedCount / 4 + pinnedWorkerNames.size());
-    JobSpec spec = goal.getVacancyVersion(flag).getSpec();
+    JobSpec spec = vacancies.version().getSpec();
     boolean isPinned = pinnedWorkerNames.size() == examinedCount;
-    int taskCount = table.getCount(flag) - pinnedWorkerNames.size();
+    int slotCount = vacancies.countSlots() - pinnedWorkerNames.size();
     if (pinnedWorkerNames.size() + failedWorkerIds.size() < examinedCount) {
-      taskCount -= failedWorkerIds.size();
+      slotCount -= failedWorkerIds.size();
       failedWorkerIds.clear();
     }
     var reservations = new SlotReservations(proposed, goal, tracked);
@@ -60,17 +69,16 @@ final class WorkerRequests {
     }
 
     return new WorkerRequest(
-        goal.job().name(),
-        isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
-        isPinned ? examinedCount : taskCount,
+        goal.job().name(), vacancies.version().getRevision(), isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
+        Math.min(vacancies.countTasks(), isPinned ? examinedCount : slotCount),
         avoidedWorkerIds,
         failedWorkerIds,
         hasVacatedWorker,
         isPinned,
         goal.strategy().hasSlotPerWorker()
-            ? workerId -> table.hasFlag(workerId, flag)
-            : workerId -> isPinned || reservations.acceptsWorker(workerId, spec),
-        isPinned ? "" : reservations.describeReservations());
+            ? vacancies::containsSlot
+            : workerId -> isPinned || reservations.acceptsWorker(workerId, vacancies),
+        isPinned ? "" : reservations.describeReservations(vacancies));
   }
 
   private static JobSpec constrainToWorkers(JobSpec spec, List<String> workerNames) {

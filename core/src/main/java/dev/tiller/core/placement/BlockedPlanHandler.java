@@ -34,7 +34,8 @@ final class BlockedPlanHandler {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
   private final ProposedState proposed;
-  private final BlockedJobs blockedJobs;
+  private final WaitingJobs waitingJobs;
+ private final BlockedJobs blockedJobs;
   private final CapacityOfferDispatcher offerDispatcher;
   private final Holds holds;
   private final ClaimChecks claimChecks;
@@ -47,7 +48,8 @@ final class BlockedPlanHandler {
       Preemptions preemptions,
       PreemptionDeferrals deferrals) {
     this.proposed = proposed;
-    this.blockedJobs = queue.blockedJobs;
+    this.waitingJobs = queue.waitingJobs;
+ this.blockedJobs = queue.blockedJobs;
     this.offerDispatcher = queue.offerDispatcher;
     this.holds = queue.holds;
     this.claimChecks = queue.claimChecks;
@@ -159,7 +161,7 @@ final class BlockedPlanHandler {
             + job.request.reasonSuffix();
   }
 
-  void recordReason(WaitingJob job, String reason, boolean isRefresh) {
+  void recordReason(WaitingJob job, String reason, boolean isRefresh) { if (!waitingJobs.givesReason(job)) { return; }
     JobState state = Objects.requireNonNull(proposed.getState().findJob(job.name), job.name);
     Job record = state.record();
     long waitingSinceMicros = Ranks.getWaitingSinceMicros(job.rank);

@@ -60,12 +60,12 @@ public final class ForkedPlacements implements PlacementRequests {
   }
 
   @Override
-  public void setRequest(String jobName, @Nullable WorkerRequest request) {
-    if (request != null
+  public void setRequests(String jobName, List<WorkerRequest> requests) {
+    if (!requests.isEmpty()
         || shared.waitingJobs.findJob(jobName) != null
         || requestingNames.contains(jobName)) {
       requestingNames.add(jobName);
-      fork.runShared(() -> shared.setRequest(jobName, request));
+      fork.runShared(() -> shared.setRequests(jobName, requests));
     }
   }
 
@@ -85,10 +85,6 @@ public final class ForkedPlacements implements PlacementRequests {
     return Fit.isHeldAgainst(worker, job.name(), rank);
   }
 
-  @Override
-  public boolean isAwaitingVictims(String jobName) {
-    return shared.isAwaitingVictims(jobName);
-  }
 
   @Override
   public boolean admitTask(JobState job, NewTask task, long workLimit) {

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import java.util.List;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -120,17 +121,18 @@ public final class PlacementQueue implements PlacementRequests {
   }
 
   @Override
-  public void setRequest(String jobName, @Nullable WorkerRequest request) {
-    WaitingJob job = waitingJobs.updateRequest(jobName, request);
-    if (job != null && job.isSystemJob) {
-      claims.setClaim(job, 0);
+  public void setRequests(String jobName, List<WorkerRequest> requests) {
+    for (WaitingJob job : waitingJobs.updateRequests(jobName, requests)) {
+      if (job.isSystemJob) {
+        claims.setClaim(job, 0);
+      }
     }
   }
 
   @Override
   public void setSystemJob(String jobName, @Nullable JobSpec spec) {
     if (waitingJobs.setSystemJob(jobName, spec)) {
-      waitingJobs.updateRequest(jobName, null);
+      waitingJobs.updateRequests(jobName, List.of());
     }
   }
 
@@ -144,8 +146,8 @@ public final class PlacementQueue implements PlacementRequests {
         || offerDispatcher.hasPendingOffer(worker, rank);
   }
 
-  @Override
-  public boolean isAwaitingVictims(String jobName) {
+  /** Returns whether tasks are exiting whose capacity is kept for the job. */
+ public boolean isAwaitingVictims(String jobName) {
     return holds.getAwaitedTaskCount(jobName) > 0;
   }
 
@@ -156,16 +158,14 @@ public final class PlacementQueue implements PlacementRequests {
       return true;
     }
     offerDispatcher.pollChanges();
-    return claimChecks.admitTask(task, waitingJobs.findJob(job.name()), rank, workLimit);
+    WaitingJob waiting = waitingJobs.findJob(job.name(), other -> other.request.spec().getTask().getResources().equals(task.resources()));
+ return claimChecks.admitTask(task, waiting, rank, workLimit);
   }
 
   /** Returns whether the job has requested workers, and is not yet offered freed capacity. */
   public boolean isPlanning(String jobName) {
-    WaitingJob job = waitingJobs.findJob(jobName);
-    return job != null
-        && job.getTaskCount() > 0
-        && !job.hasSearchError
-        && (!job.isBlocked() || job.unconfirmedSequence != 0);
+    return waitingJobs.listJobs(jobName).stream().anyMatch(job ->
+        job.getTaskCount() > 0 && !job.hasSearchError && (!job.isBlocked() || job.unconfirmedSequence != 0));
   }
 
   /** Other jobs wait for this one, so its searches use the leader's planner. Null is no job. */
@@ -221,10 +221,7 @@ public final class PlacementQueue implements PlacementRequests {
   }
 
   private void requestSearch(String jobName) {
-    WaitingJob job = waitingJobs.findJob(jobName);
-    if (job != null) {
-      searches.requestSearch(job);
-    }
+    waitingJobs.listJobs(jobName).forEach(searches::requestSearch);
   }
 
   public void abandonEvaluations(int serverId) {

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import java.util.List;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.search.Moves;
@@ -21,8 +22,8 @@ public interface PlacementRequests {
    */
   void announceRequest(String jobName, JobSpec spec, int vacancyCount);
 
-  /** Replaces the job's previous request and its announcement. Null is no request. */
-  void setRequest(String jobName, @Nullable WorkerRequest request);
+  /** Replaces the job's previous requests and its announcement. The first gives its blocked reason. */
+  void setRequests(String jobName, List<WorkerRequest> requests);
 
   /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
   void setSystemJob(String jobName, @Nullable JobSpec spec);
@@ -32,8 +33,7 @@ public interface PlacementRequests {
    */
   boolean isReserved(WorkerState worker, JobState job);
 
-  /** Returns whether tasks are exiting whose capacity is kept for the job. */
-  boolean isAwaitingVictims(String jobName);
+  
 
   /** See {@link ClaimChecks#admitTask}. */
   boolean admitTask(JobState job, NewTask task, long workLimit);

@@ -37,10 +37,10 @@ public final class Placer {
   /** The reconciler, as the placer sees it. */
   public interface Client {
     /**
-     * Starts the job's waiting slots on those of {@code workerIds} that pass every check against
-     * the proposed state. Returns the slots that still wait, or null if there is none.
+     * Starts the job's slots that wait for {@code revision} on those of {@code workerIds} that pass every check against
+     * the proposed state. Returns the job's remaining requests.
      */
-    @Nullable WorkerRequest fillSlots(String jobName, List<Integer> workerIds);
+    List<WorkerRequest> fillSlots(String jobName, long revision, List<Integer> workerIds);
 
     /** Runs {@code action}. If it throws, its writes are rolled back and the job is repaired. */
     void runGuarded(String jobName, Runnable action);
@@ -217,7 +217,7 @@ public final class Placer {
 
   /** Records that a partition has checked the plan. {@code remaining} are the slots that wait. */
   public void finishGrantedPlan(
-      QueuedPlan queued, int placedCount, @Nullable WorkerRequest remaining) {
+      QueuedPlan queued, int placedCount, List<WorkerRequest> remaining) {
     List<Integer> workerIds = queued.plan.getWorkerIdsList();
     recordPlacements(queued.job, workerIds, placedCount, remaining);
     finishUnit(queued, workerIds, placedCount, /* isLast= */ true);
@@ -239,18 +239,18 @@ public final class Placer {
   /** Returns how many tasks were placed. */
   private int offerWorkers(WaitingJob job, List<Integer> workerIds) {
     long lastTaskId = proposed.getState().getLastTaskId();
-    WorkerRequest remaining = client.fillSlots(job.name, workerIds);
+    List<WorkerRequest> remaining = client.fillSlots(job.name, job.request.revision(), workerIds);
     int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
     recordPlacements(job, workerIds, placedCount, remaining);
     return placedCount;
   }
 
   private void recordPlacements(
-      WaitingJob job, List<Integer> workerIds, int placedCount, @Nullable WorkerRequest remaining) {
-    if (remaining != null && placedCount > 0) {
+      WaitingJob job, List<Integer> workerIds, int placedCount, List<WorkerRequest> remaining) {
+    if (!remaining.isEmpty() && placedCount > 0) {
       job.recordPlacements(proposed.getSequence(), workerIds);
     }
-    waitingJobs.updateRequest(job.name, remaining);
+    waitingJobs.updateRequests(job.name, remaining);
   }
 
   /**
@@ -268,8 +268,7 @@ public final class Placer {
     }
     // The job may not have been reconciled since its task ended.
     client.runGuarded(jobName, () -> resumeJob(jobName));
-    WaitingJob job = waitingJobs.findJob(jobName);
-    if (job != null && job.getTaskCount() > 0 && job.awaitsSearch()) {
+    WaitingJob job = waitingJobs.findJob(jobName, waiting -> waiting.request.hasVacatedWorker()); if (job != null && job.getTaskCount() > 0 && job.awaitsSearch()) {
       holds.holdWorker(workerId, job, 0);
       job.heldVacatedWorkerIds.add(workerId);
     }
@@ -336,7 +335,7 @@ public final class Placer {
 
   private boolean continuePreemption() {
     Preemptions.Target target = preemptions.pollUnfinishedTarget();
-    if (target != null && target.job.equals(waitingJobs.findJob(target.job.name))) {
+    if (target != null && waitingJobs.listJobs(target.job.name).contains(target.job)) {
       long startCost = work.readOwnCost();
       client.runGuarded(target.job.name, () -> preemptions.continuePreemption(target));
       work.chargeJob(target.job.name, work.readOwnCost() - startCost);
@@ -367,6 +366,8 @@ public final class Placer {
     offers.recordPlacements(offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
     if (placedCount == 0) {
       offerDispatcher.declineOffer(offer);
+      // The worker now passes the job's rank, which its other request shares.
+      waitingJobs.listJobs(job.name).stream().filter(other -> !other.equals(job) && other.countFits(offer.worker()) > 0).forEach(searches::requestSearch);
     } else if (job.isUnsatisfiable && job.isBlocked() && job.getTaskCount() > 0) {
       job.isUnsatisfiable = false;
       searches.requestSearch(job);
@@ -386,15 +387,15 @@ public final class Placer {
     }
     // The job gets its offer first, after which the worker is checked again.
     if (!offers.containsWorker(held.id())) {
-      holds.checkHolds(held, waitingJobs::findJob);
+      holds.checkHolds(held, waitingJobs);
     }
     return true;
   }
 
   private void resumeJob(String jobName) {
-    WorkerRequest request = client.fillSlots(jobName, List.of());
-    if (request != null) {
-      waitingJobs.updateRequest(jobName, request);
+    List<WorkerRequest> requests = client.fillSlots(jobName, 0, List.of());
+    if (!requests.isEmpty()) {
+      waitingJobs.updateRequests(jobName, requests);
     }
   }
 }

@@ -30,7 +30,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the placer knows of a job whose slots wait for workers. A system job always has one, so that
+ * What the placer knows of a job's slots that wait for workers for one revision. A system job always has one, so that
  * a joining worker is offered to it in its turn. A change of what the tasks need makes a new one.
  */
 public final class WaitingJob {
@@ -48,7 +48,10 @@ public final class WaitingJob {
   private static final int HUGE_TASK_COUNT = 16 * BULK_TASK_COUNT;
   private static final int EVALUATION_WORK = 20;
 
-  public final String name;
+  /** Orders the two requests of one job. */
+ public final long id;
+
+ public final String name;
   public final long rank;
   public final WorkerUsage demand;
   public final boolean isSystemJob;
@@ -102,7 +105,7 @@ public final class WaitingJob {
   private final ArrayDeque<RecentPlacements> recentPlacements = new ArrayDeque<>(0);
   private int recentPlacementCount;
 
-  WaitingJob(WorkerRequest request, long waitingSinceMicros, long nowNanos) {
+  WaitingJob(long id, WorkerRequest request, long waitingSinceMicros, long nowNanos) { this.id = id;
     JobSpec spec = request.spec();
     this.name = request.jobName();
     this.request = request;

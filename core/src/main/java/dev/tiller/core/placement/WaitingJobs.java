@@ -1,5 +1,9 @@
 package dev.tiller.core.placement;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.placement.reservation.Claims;
@@ -15,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Creates, updates and removes the {@link WaitingJob} of each job as its request changes. */
+/** Creates, updates and removes a {@link WaitingJob} for each request. Those of a job share a rank. */
 public final class WaitingJobs {
   private final ProposedState proposed;
   private final Searches searches;
@@ -23,10 +27,11 @@ public final class WaitingJobs {
   private final Holds holds;
   private final Claims claims;
   private final long termStartMillis;
-  private final Map<String, WaitingJob> jobsByName = new HashMap<>();
+  private final Map<String, List<WaitingJob>> jobsByName = new HashMap<>();
   private final Map<String, JobSpec> systemSpecsByName = new HashMap<>();
-  private final Set<WaitingJob> jobsWithBlockedTasks = new HashSet<>();
+  private final SetMultimap<String, WaitingJob> jobsWithBlockedTasks = HashMultimap.create();
   private long lastWaitingSinceMicros;
+ private long lastId;
 
   WaitingJobs(
       ProposedState proposed,
@@ -42,8 +47,20 @@ public final class WaitingJobs {
     this.holds = holds;
   }
 
+  /** Returns one element for each of the job's requests, in their order. */
+  public List<WaitingJob> listJobs(String jobName) {
+    return jobsByName.getOrDefault(jobName, List.of());
+  }
+
+  /** Returns the element of the job's first request. */
   public @Nullable WaitingJob findJob(String jobName) {
-    return jobsByName.get(jobName);
+    List<WaitingJob> jobs = jobsByName.get(jobName);
+    return jobs == null ? null : jobs.getFirst();
+  }
+
+  /** Returns the first of the job's elements that {@code preferred} accepts, or else its first. */
+  @Nullable WaitingJob findJob(String jobName, Predicate<WaitingJob> preferred) {
+    return listJobs(jobName).stream().filter(preferred).findFirst().orElse(findJob(jobName));
   }
 
   boolean hasSystemJobs() {
@@ -55,7 +72,7 @@ public final class WaitingJobs {
   }
 
   int getBlockedCount() {
-    return jobsWithBlockedTasks.size();
+    return jobsWithBlockedTasks.keySet().size();
   }
 
   /** Call it when the job's count of tasks has changed, or a plan of it has been applied. */
@@ -84,14 +101,13 @@ public final class WaitingJobs {
 
   /** See {@link PlacementRequests#announceRequest}. */
   void announceRequest(String jobName, JobSpec spec, int vacancyCount) {
-    WaitingJob job = jobsByName.get(jobName);
-    if (job != null && job.isSystemJob) {
+    WaitingJob job = findJob(jobName); if (job != null && job.isSystemJob) {
       claims.setClaim(job, 1);
     } else if (countWaitingTasks(jobName, vacancyCount) > WaitingJob.BULK_TASK_COUNT) {
       // A job that an earlier leader found blocked stays so, in all likelihood.
       if (job == null && findWaitingSinceMicros(jobName) == Ranks.NOT_WAITING) {
-        job = createJob(createEmptyRequest(jobName, spec));
-        jobsByName.put(jobName, job);
+        job = createJob(createEmptyRequest(jobName, spec), assignWaitingSinceMicros(jobName));
+        jobsByName.put(jobName, List.of(job));
       }
       if (job != null) {
         updateLargeClaim(job, vacancyCount);
@@ -101,9 +117,9 @@ public final class WaitingJobs {
 
   private void updateBlockedCount(WaitingJob job) {
     if (job.isBlocked() && job.getTaskCount() > 0) {
-      jobsWithBlockedTasks.add(job);
+      jobsWithBlockedTasks.put(job.name, job);
     } else if (!jobsWithBlockedTasks.isEmpty()) {
-      jobsWithBlockedTasks.remove(job);
+      jobsWithBlockedTasks.remove(job.name, job);
     }
   }
 
@@ -111,7 +127,7 @@ public final class WaitingJobs {
    * Returns {@link Ranks#NOT_WAITING} if neither this leader nor an earlier one has seen it wait.
    */
   long findWaitingSinceMicros(JobState job) {
-    WaitingJob waiting = jobsByName.get(job.name());
+    WaitingJob waiting = findJob(job.name());
     if (waiting != null) {
       return Ranks.getWaitingSinceMicros(waiting.rank);
     }
@@ -133,47 +149,67 @@ public final class WaitingJobs {
     if (old == spec) {
       return false;
     }
-    WaitingJob job = jobsByName.get(jobName);
-    return job == null || job.getTaskCount() == 0;
+    WaitingJob job = findJob(jobName); return job == null || job.getTaskCount() == 0;
   }
 
-  /** Starts a search if a planner must see the new request. Returns null if no slot waits. */
-  @Nullable WaitingJob updateRequest(String jobName, @Nullable WorkerRequest newRequest) {
-    WorkerRequest request = newRequest == null ? findStandingRequest(jobName) : newRequest;
-    WaitingJob job = jobsByName.get(jobName);
-    if (job != null && request != null && job.hasSameNeeds(request.spec())) {
-      changeRequest(job, request);
-      return job;
+  /** Starts a search for each request that a planner must see, and returns the job's elements. */
+  List<WaitingJob> updateRequests(String jobName, List<WorkerRequest> newRequests) {
+    List<WorkerRequest> requests = newRequests.isEmpty() ? listStandingRequests(jobName) : newRequests;
+    List<WaitingJob> oldJobs = listJobs(jobName);
+    if (requests.isEmpty()) {
+      jobsByName.remove(jobName);
+      oldJobs.forEach(this::removeJob);
+      return List.of();
     }
-    WaitingJob replacement = request == null ? null : createJob(request);
-    if (job != null) {
-      removeJob(job);
+    boolean wasBlockedEarlier = oldJobs.isEmpty() && findWaitingSinceMicros(jobName) != Ranks.NOT_WAITING;
+    long sinceMicros = assignWaitingSinceMicros(jobName);
+    List<WaitingJob> jobs = new ArrayList<>(requests.size());
+    for (WorkerRequest request : requests) {
+      WaitingJob job = findSameNeeds(oldJobs, request, jobs);
+      jobs.add(job == null ? createJob(request, sinceMicros) : job);
     }
-    if (replacement != null) {
-      boolean wasBlockedEarlier =
-          job == null && findWaitingSinceMicros(jobName) != Ranks.NOT_WAITING;
-      jobsByName.put(jobName, replacement);
-      if (!wasBlockedEarlier) {
-        updateIndexes(replacement);
+    jobsByName.put(jobName, jobs);
+    for (WaitingJob job : oldJobs) {
+      if (!jobs.contains(job)) {
+        removeJob(job);
       }
-      searches.startSearch(replacement, /* mayWait= */ wasBlockedEarlier);
     }
-    return replacement;
+    for (int index = 0; index < jobs.size(); index++) {
+      WaitingJob job = jobs.get(index);
+      if (oldJobs.contains(job)) {
+        changeRequest(job, requests.get(index));
+        continue;
+      } else if (!wasBlockedEarlier) {
+        updateIndexes(job);
+      }
+      searches.startSearch(job, /* mayWait= */ wasBlockedEarlier);
+    }
+    return jobs;
+  }
+
+  /** If both elements have the needs of {@code request}, it keeps the one of its revision. */
+  private static @Nullable WaitingJob findSameNeeds(List<WaitingJob> jobs, WorkerRequest request, List<WaitingJob> usedJobs) {
+    WaitingJob found = null;
+    for (WaitingJob job : jobs) {
+      if (!usedJobs.contains(job)
+          && job.hasSameNeeds(request.spec())
+          && (found == null || job.request.revision() == request.revision())) {
+        found = job;
+      }
+    }
+    return found;
   }
 
   /** A system job wants every worker that joins, even while none of its slots waits. */
-  private @Nullable WorkerRequest findStandingRequest(String jobName) {
-    JobSpec spec = systemSpecsByName.get(jobName);
-    return spec == null ? null : createEmptyRequest(jobName, spec);
+  private List<WorkerRequest> listStandingRequests(String jobName) { JobSpec spec = systemSpecsByName.get(jobName); return spec == null ? List.of() : List.of(createEmptyRequest(jobName, spec));
   }
 
   private static WorkerRequest createEmptyRequest(String jobName, JobSpec spec) {
-    return new WorkerRequest(jobName, spec, 0, List.of(), List.of(), false, false, _ -> false, "");
+    return new WorkerRequest(jobName, 0, spec, 0, List.of(), List.of(), false, false, _ -> false, "");
   }
 
-  private WaitingJob createJob(WorkerRequest request) {
-    return new WaitingJob(
-        request, assignWaitingSinceMicros(request.jobName()), proposed.getNowNanos());
+  private WaitingJob createJob(WorkerRequest request, long waitingSinceMicros) {
+    return new WaitingJob(++lastId, request, waitingSinceMicros, proposed.getNowNanos());
   }
 
   long assignWaitingSinceMicros(String jobName) {
@@ -216,17 +252,18 @@ public final class WaitingJobs {
     }
   }
 
+  /** A job has one blocked reason, which two requests would overwrite in turn. */
+  boolean givesReason(WaitingJob job) {
+    return job.equals(findJob(job.name));
+  }
+
   /** Returns whether the job is blocked without a recorded reason, and no search will give one. */
   private boolean lacksReason(WaitingJob job) {
-    if (job.awaitsSearch() || !job.isBlocked() || job.getTaskCount() == 0) {
-      return false;
-    }
-    JobState state = proposed.getState().findJob(job.name);
+    if (job.awaitsSearch() || !job.isBlocked() || job.getTaskCount() == 0 || !givesReason(job)) { return false; } JobState state = proposed.getState().findJob(job.name);
     return state != null && state.record().getBlockedReason().isEmpty();
   }
 
   private void removeJob(WaitingJob job) {
-    jobsByName.remove(job.name);
     searches.cancelSearch(job);
     blockedJobs.removeJob(job);
     updateBlockedCount(job);

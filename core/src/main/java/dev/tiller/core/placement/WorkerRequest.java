@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * A job's slots that need a worker.
+ * A job's slots that need a worker for one revision.
  *
  * @param spec the spec that those slots are to run, with the job's current priority
  * @param taskCount all such slots, however many
@@ -18,8 +18,7 @@ import java.util.function.IntPredicate;
  * @param reasonSuffix is appended to the job's blocked reason
  */
 public record WorkerRequest(
-    String jobName,
-    JobSpec spec,
+    String jobName, long revision, JobSpec spec,
     int taskCount,
     List<Integer> avoidedWorkerIds,
     List<Integer> failedWorkerIds,

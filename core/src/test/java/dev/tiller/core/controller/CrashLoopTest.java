@@ -28,7 +28,7 @@ class CrashLoopTest {
   }
 
   private Rollout.Status getReportedStatus() {
-    return CanaryHealth.getRolloutStatus(job.fixture.getState(), job.getJob());
+    return job.getStatus();
   }
 
   @Test

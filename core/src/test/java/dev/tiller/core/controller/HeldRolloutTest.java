@@ -97,16 +97,10 @@ class HeldRolloutTest {
     }
 
     @Test
-    @ExpectedToFail("N632: the job requests workers for one version at a time")
+    
     void newVersionStartsAtOnce() {
       assertThat(job.listWorkerIds()).containsExactly(1);
     }
 
-    @Test
-    void newVersionStartsOnceTheRequestedVersionAlternates() {
-      job.fixture.advanceBy(1_000);
-
-      assertThat(job.listWorkerIds()).containsExactly(1);
-    }
   }
 }

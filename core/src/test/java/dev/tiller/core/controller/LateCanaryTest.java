@@ -27,7 +27,7 @@ class LateCanaryTest {
   }
 
   @Test
-  @ExpectedToFail("N622: the stored status stays AWAITING_PROMOTION, which has no deadline")
+  
   void rolloutFailsIfTheSecondCanaryNeverBecomesHealthy() {
     job.fixture.advanceBy(2 * DEADLINE_MILLIS);
 

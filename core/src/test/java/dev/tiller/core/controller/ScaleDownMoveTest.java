@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.StopTask;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,11 +30,10 @@ class ScaleDownMoveTest {
     assertThat(fixture.getJob("web").record().getRollout().getStatus())
         .isEqualTo(Rollout.Status.AWAITING_PROMOTION);
 
-    // The scale-down removes a canary, so the rollout awaits the budget to take another slot.
-    fleet.reportHealth(fleet.getTask("web", 0), false);
-    fleet.scaleJob("web", 3);
-    fleet.submitCommand(
-        Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName("web")));
+    // The rollout awaits the budget to take a third slot.
+    fixture.decideCommand(Command.newBuilder().setStopTask(StopTask.newBuilder().setJobName("web").setSlotIndex(1).setTaskId(fleet.getTask("web", 1).getId())));
+ spec.getUpdateBuilder().setCanary(3);
+ fixture.putJob(spec); fleet.submitCommand( Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName("web")));
     for (int round = 0; round < 20; round++) {
       fixture.runRound();
     }

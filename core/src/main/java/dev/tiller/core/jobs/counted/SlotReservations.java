@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs.counted;
 
+import dev.tiller.core.jobs.Vacancies;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.JobEdit;
@@ -72,15 +73,14 @@ public final class SlotReservations {
         || destinations.admitsExtraTask(proposed, goal, worker, requiredCount);
   }
 
-  private boolean hasOnlyExtraVacancies() {
-    return goal.isExtra(table.findNext(table.getFirstVacancyFlag(), 0));
+  private boolean hasOnlyExtraSlots(Vacancies vacancies) { return goal.isExtra(vacancies.findNext(0));
   }
 
-  /** Returns whether a vacancy may start on the worker: a pinned one, or any of {@code spec}. */
-  public boolean acceptsWorker(int workerId, JobSpec spec) {
+  /** Returns whether a vacancy may start on the worker: a pinned one, or any of {@code vacancies}. */
+ public boolean acceptsWorker(int workerId, Vacancies vacancies) { JobSpec spec = vacancies.version().getSpec();
     WorkerState worker = proposed.getState().findWorker(workerId);
     return worker != null
-        && (destinations == null || !hasOnlyExtraVacancies() || admitsExtraTask(worker, 0))
+        && (destinations == null || !hasOnlyExtraSlots(vacancies) || admitsExtraTask(worker, 0))
         && (admitsTask(worker, spec, _ -> false) || !listPinnedVacancies(workerId).isEmpty());
   }
 
@@ -117,8 +117,8 @@ public final class SlotReservations {
   }
 
   /** Returns a suffix for the job's blocked reason, which is empty if nothing is reserved. */
-  public String describeReservations() {
-    if (destinations != null && hasOnlyExtraVacancies()) {
+  public String describeReservations(Vacancies vacancies) {
+    if (destinations != null && hasOnlyExtraSlots(vacancies)) {
       return "; the extra slot must leave room for the task that the rebalance moves, so add capacity or set max_surge to 0";
     }
     return mayHaveWaitingSlots()

@@ -47,7 +47,7 @@ public final class AvailabilityBudget {
   public static @Nullable AvailabilityBudget compute(
       JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
     if (!table.refreshSlots(classifier, workLimit)
-        || !table.canaries.selectSlots(goal, classifier, workLimit)) {
+        ) {
       return null;
     }
     var budget = new AvailabilityBudget(goal, table);
@@ -69,6 +69,13 @@ public final class AvailabilityBudget {
     return extraCount;
   }
 
+  /** Returns how many more slots may desire an unpromoted revision. It is negative for too many. */
+  public static int countMissingCanaries(JobGoal goal, SlotTable table) {
+    boolean failed = goal.job().record().getRollout().getStatus() == Rollout.Status.FAILED;
+    return (failed ? 0 : goal.getSpec().getUpdate().getCanary())
+        - table.getCount(SlotFlag.UPDATE_BEGUN);
+  }
+
   /** Returns how many more slots the rollout may take, available or not. */
   public int getRolloutAllowance() {
     Rollout rollout = goal.job().record().getRollout();
@@ -77,7 +84,7 @@ public final class AvailabilityBudget {
     }
     return rollout.getPromoted()
         ? Integer.MAX_VALUE
-        : Math.max(0, CanarySlots.countMissingCanaries(goal, table) - updatedCount);
+        : Math.max(0, countMissingCanaries(goal, table) - updatedCount);
   }
 
   /** Returns whether the rollout may stop one more available task. */

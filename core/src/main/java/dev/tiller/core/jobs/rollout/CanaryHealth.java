@@ -13,64 +13,34 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 
-/**
- * The stored status AWAITING_PROMOTION says only that the canaries have been healthy. This class
- * tells whether they still are.
- */
+/** Tells which canaries count towards a promotion by a user. */
 public final class CanaryHealth {
   private CanaryHealth() {}
 
-  /**
-   * Returns the status for users, which is RUNNING while canaries that awaited promotion are not
-   * healthy. For such a rollout it visits every slot of {@code job}, which must be visible.
-   */
-  public static Rollout.Status getRolloutStatus(ClusterState state, JobState job) {
-    Rollout.Status status = job.record().getRollout().getStatus();
-    // A service with a count of 0 has no task that a client could wait for.
-    boolean isScaledToZero =
-        job.getSpec().getType() == JobType.SERVICE && job.getSpec().getCount() == 0;
-    return status == Rollout.Status.AWAITING_PROMOTION
-            && !isScaledToZero
-            && !areCanariesHealthy(state, job)
-        ? Rollout.Status.RUNNING
-        : status;
-  }
 
-  /** Returns whether {@code job}, which must be visible, has healthy canaries to promote. */
+  /**
+   * Returns whether {@code job}, which must be visible, has healthy canaries to promote. The status
+   * follows a report only in the job's next pass, so it also looks for one in the slots.
+   */
   public static boolean mayPromote(ClusterState state, JobState job) {
     return job.record().getRollout().getStatus() == Rollout.Status.AWAITING_PROMOTION
-        && areCanariesHealthy(state, job);
+        && job.slots().toList().stream().anyMatch(slot -> isHealthyCanary(state, job, slot));
   }
 
   /** Returns whether the newest task of a system job's slot is healthy, or was until its stop. */
-  public static boolean wasHealthy(Slot slot) {
+  private static boolean wasHealthy(Slot slot) {
     boolean isActive = slot.hasTask() && !Slots.isStopping(slot.getTask());
     return slot.getFailureCount() == 0
         && (isActive ? slot.getTask().getHealthy() : !slot.getInterruptedUnhealthy());
   }
 
-  private static boolean areCanariesHealthy(ClusterState state, JobState job) {
-    JobSpec spec = job.getSpec();
-    JobStrategy strategy = JobStrategy.forType(spec.getType());
-    int indexLimit = strategy.hasSlotPerWorker() ? Integer.MAX_VALUE : spec.getCount();
-    long revision = job.getCurrentVersion().getRevision();
-    int healthyCount = 0;
-    boolean hasUnhealthyCanary = false;
-    for (Slot slot : job.slots().toList()) {
-      long slotRevision =
-          slot.hasTask() ? slot.getTask().getRevision() : slot.getLastEnd().getRevision();
-      if (slot.getIndex() >= indexLimit || slotRevision != revision) {
-        continue;
-      }
-      if (isHealthy(state, slot.getTask())
-          || (strategy.hasSlotPerWorker() && awaitsWorker(state, slot))) {
-        healthyCount++;
-      } else {
-        hasUnhealthyCanary |= !strategy.isExempt(job, slot);
-      }
-    }
-    return healthyCount >= spec.getUpdate().getCanary()
-        || (healthyCount > 0 && !hasUnhealthyCanary);
+  /** Returns whether the newest task of {@code slot} is of the current revision, and counts as healthy. */
+  public static boolean isHealthyCanary(ClusterState state, JobState job, Slot slot) {
+    long revision = slot.hasTask() ? slot.getTask().getRevision() : slot.getLastEnd().getRevision();
+    return revision == job.getCurrentVersion().getRevision()
+        && DesiredRevisions.desiresCurrentRevision(job, slot, revision)
+        && (isHealthy(state, slot.getTask())
+            || (job.getSpec().getType() == JobType.SYSTEM && awaitsWorker(state, slot)));
   }
 
   /** A system job's canary that lost its worker while healthy has no replacement, so it counts. */

@@ -1,5 +1,7 @@
 package dev.tiller.core.jobs.rollout;
 
+import dev.tiller.core.jobs.JobEdit;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.JobGoal;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Rollouts {
   public static final String NO_ELIGIBLE_WORKER =
       "no ready worker satisfies the new version's constraints";
+
+  /** A leader change loses at most one of this many parts of a progress deadline. */
+  private static final int CHECKPOINT_COUNT = 4;
 
   private static final long UNFINISHED_FLAGS =
       SlotFlag.createMask(
@@ -80,6 +85,9 @@ public final class Rollouts {
           && !isStable(goal)
           && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
     }
+    if (table.hasAny(SlotFlag.PENDING_CANARY.mask) && releaseCanaries(goal, table)) {
+      return true;
+    }
     boolean mayPromote = !rollout.getPromoted() && isPromotionDue(goal, table);
     if (!hasSlots && rollout.getStatus() == Status.RUNNING && !table.hasAny(INELIGIBLE_FLAGS)) {
       return commitRollout(
@@ -127,17 +135,11 @@ public final class Rollouts {
     if (exempt != null && goal.isLimitedToCanaries() && restoreSlot(goal, exempt)) {
       return true;
     }
-    if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
-      return resumeForLateCanary(goal, tracked);
+    Status status = awaitsPromotion(goal, table) ? Status.AWAITING_PROMOTION : Status.RUNNING;
+    if (status != rollout.getStatus()) {
+      return commitRollout(job, tracked, rollout.toBuilder().setStatus(status));
     }
-    if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
-      return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
-    }
-    if (awaitsWorkers(goal, table)) {
-      tracked.progress.reset();
-      return false;
-    }
-    return checkDeadline(job, tracked, job.getSpec().getUpdate());
+    return status == Status.RUNNING && checkDeadline(goal, tracked);
   }
 
   /**
@@ -179,31 +181,6 @@ public final class Rollouts {
         && !table.hasAny(SlotFlag.REGULAR.mask | SlotFlag.RETAINED.mask);
   }
 
-  /**
-   * Makes a rollout RUNNING again if it has stopped a task for a canary that has not been placed.
-   * The new version may fit nowhere, and only the deadline gives such a slot back.
-   */
-  private boolean resumeForLateCanary(JobGoal goal, TrackedJob tracked) {
-    JobState job = goal.job();
-    long stoppedTaskId =
-        tracked
-            .table
-            .streamIndexes(SlotFlag.SELECTED_CANARY)
-            .mapToObj(job.slots()::get)
-            .filter(slot -> slot != null && slot.getLastEnd().getReason() == StopReason.UPDATED)
-            .mapToLong(slot -> Objects.requireNonNull(slot).getLastEnd().getTaskId())
-            .max()
-            .orElse(0);
-    // The slots' flags depend on the status, which could otherwise alternate without end.
-    if (stoppedTaskId <= tracked.resumedForTaskId || areCanariesHealthy(goal, tracked.table)) {
-      return false;
-    }
-    // A rollback would not restore resumedForTaskId.
-    proposed.requireSerial();
-    tracked.resumedForTaskId = stoppedTaskId;
-    return commitRollout(
-        job, tracked, job.record().getRollout().toBuilder().setStatus(Status.RUNNING));
-  }
 
   /** Returns how many failing workers a system job's rollout may pass. */
   private static int getFailureLimit(SlotTable table) {
@@ -221,7 +198,7 @@ public final class Rollouts {
     boolean nothingToProtect = !goal.isHeld() && !table.hasAny(OUTDATED_FLAGS);
     return policy.getCanary() == 0
         || isStable(goal)
-        || (policy.getAutoPromote() && areCanariesHealthy(goal, table))
+        || (policy.getAutoPromote() && areCanariesUpdated(goal, table))
         || (goal.job().record().getRollout().getStatus() != Status.AWAITING_PROMOTION
             && (nothingToProtect || hasOnlyCanaries(goal, table)));
   }
@@ -247,17 +224,44 @@ public final class Rollouts {
   }
 
   /** A job may have fewer usable slots than {@code canary}. */
-  private static boolean areCanariesHealthy(JobGoal goal, SlotTable table) {
+  private static boolean areCanariesUpdated(JobGoal goal, SlotTable table) {
     int updatedCount = table.getCount(SlotFlag.UPDATED);
-    // Without an extra task to cover for it, max_surge lets no healthy task become a canary.
-    // Only a user may accept fewer canaries for that reason, because those tasks may yet end.
-    boolean hasAllUsableSlots =
-        goal.isFallbackDisabled()
-            && !goal.getSpec().getUpdate().getAutoPromote()
-            && table.getExtraCount() > 0
-            && table.getCount(SlotFlag.UNAVAILABLE) == 0;
     return updatedCount >= goal.getSpec().getUpdate().getCanary()
-        || (updatedCount > 0 && (hasAllUsableSlots || !table.hasAny(UNFINISHED_FLAGS)));
+        || (updatedCount > 0 && !table.hasAny(UNFINISHED_FLAGS));
+  }
+
+  /** No flag that this reads depends on the status, so the status cannot alternate. */
+  private static boolean awaitsPromotion(JobGoal goal, SlotTable table) {
+    boolean hasAwaited = goal.job().record().getRollout().getStatus() == Status.AWAITING_PROMOTION;
+    int healthyCount = table.getCount(SlotFlag.HEALTHY_CANARY);
+    if (healthyCount == 0) {
+      // A job without slots has nothing to fail.
+      return hasAwaited && !table.hasAny(SlotFlag.REGULAR.mask | INELIGIBLE_FLAGS);
+    }
+    // Without an extra task to cover for it, max_surge lets no healthy task become a canary.
+    boolean hasAllUsableSlots =
+        !table.hasAny(UNFINISHED_FLAGS)
+            || (goal.isFallbackDisabled()
+                && table.getExtraCount() > 0
+                && table.getCount(SlotFlag.UNAVAILABLE) == 0);
+    return healthyCount >= goal.getSpec().getUpdate().getCanary()
+        || (healthyCount == table.getCount(SlotFlag.UPDATE_BEGUN) && (hasAwaited || hasAllUsableSlots));
+  }
+
+  /** Returns vacated slots to the stable version, after a failure or a lowered {@code canary}. */
+  private boolean releaseCanaries(JobGoal goal, SlotTable table) {
+    int excessCount = -AvailabilityBudget.countMissingCanaries(goal, table);
+    if (excessCount <= 0) {
+      return false;
+    }
+    JobWrite.Builder write = JobWrite.newBuilder().setName(goal.job().name());
+    table
+        .streamIndexes(SlotFlag.PENDING_CANARY)
+        .limit(Math.min(excessCount, JobEdit.MAX_SLOT_COUNT))
+        .mapToObj(index -> Objects.requireNonNull(goal.job().slots().get(index)))
+        .forEach(slot -> write.addPutSlots(slot.toBuilder().setDesiredRevision(goal.stable().getRevision())).addUnreportedSlotIndexes(slot.getIndex()));
+    proposed.commitTransaction(write);
+    return true;
   }
 
   private static boolean isStable(JobGoal goal) {
@@ -333,8 +337,7 @@ public final class Rollouts {
         goal,
         slot.toBuilder()
             .clearFailureCount()
-            .clearWorkerFailureCount()
-            .setRestoredRolloutVersion(goal.job().record().getRollout().getVersion()));
+            .clearWorkerFailureCount().setDesiredRevision(goal.stable().getRevision()).setRestoredRolloutVersion(goal.job().record().getRollout().getVersion()));
     return true;
   }
 
@@ -342,33 +345,37 @@ public final class Rollouts {
     proposed.commitTransaction(JobWrite.newBuilder().setName(goal.job().name()).addPutSlots(slot));
   }
 
-  private boolean checkDeadline(JobState job, TrackedJob tracked, UpdatePolicy policy) {
+  private boolean checkDeadline(JobGoal goal, TrackedJob tracked) {
+    JobState job = goal.job();
+    UpdatePolicy policy = job.getSpec().getUpdate();
     long version = job.record().getRollout().getVersion();
     int updatedCount = countUpdatedSlots(tracked.table);
     long taskId = tracked.table.getNewestUpdatedTaskId();
     if (tracked.progressVersion != version) {
       // The empty slots may fit with this version.
       tracked.extraSlots.reset();
-    }
-    if (tracked.progressVersion != version
-        || tracked.progressCount < updatedCount
-        || tracked.progressTaskId < taskId) {
-      tracked.progress.reset();
+      Rollout.Progress stored = job.record().getRollout().getLastProgress();
+      tracked.progress.start(proposed.getNowNanos() - stored.getStalledMs() * 1_000_000);
       tracked.progressVersion = version;
+      tracked.progressCount = stored.getUpdatedCount();
+      tracked.progressTaskId = stored.getTaskId();
+    }
+    if (tracked.progressCount < updatedCount || tracked.progressTaskId < taskId) { tracked.progress.reset();
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
-    if (awaitsShutdownDelay(tracked.table)
+    if (awaitsWorkers(goal, tracked.table) || awaitsShutdownDelay(tracked.table)
         || awaitsExtraSlots(job, tracked.table)
         || mayExtraTaskHoldCapacity(job, tracked.table)) {
       // The new task cannot start yet. The end of the delay or extra task causes another pass.
-      tracked.progress.reset();
-      return false;
-    }
-    long remainingMillis = getRemainingMillis(job, tracked, policy);
+      tracked.progress.reset(); return storeProgress(job, tracked, 0); }
+    long limitMillis = getDeadlineMillis(job, tracked, policy);
+    long remainingMillis = tracked.progress.getRemainingMillis(proposed.getNowNanos(), limitMillis);
     if (remainingMillis > 0) {
-      queue.markDirtyAfter(job.name(), remainingMillis);
-      return false;
+      long stalledMillis = limitMillis - remainingMillis;
+      long periodMillis = Math.ceilDiv(limitMillis, CHECKPOINT_COUNT);
+      queue.markDirtyAfter(job.name(), Math.min(remainingMillis, periodMillis - stalledMillis % periodMillis));
+      return storeProgress(job, tracked, stalledMillis - stalledMillis % periodMillis);
     }
     // This test is too expensive for every pass.
     if (job.record().getRollout().getPromoted()
@@ -414,8 +421,21 @@ public final class Rollouts {
             .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED));
   }
 
-  /** Returns the time until the rollout fails for lack of progress. */
-  private long getRemainingMillis(JobState job, TrackedJob tracked, UpdatePolicy policy) {
+  private boolean storeProgress(JobState job, TrackedJob tracked, long stalledMillis) {
+    Rollout rollout = job.record().getRollout();
+    if (stalledMillis == rollout.getLastProgress().getStalledMs() || !FeatureLevels.hasLevel4(proposed.getState())) {
+      return false;
+    }
+    Rollout.Builder changed = rollout.toBuilder().clearLastProgress();
+    if (stalledMillis > 0) {
+      changed.getLastProgressBuilder().setUpdatedCount(tracked.progressCount).setTaskId(tracked.progressTaskId).setStalledMs(stalledMillis);
+    }
+    proposed.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(job.record().toBuilder().setRollout(changed)).setRecordUnreported(true));
+    return true;
+  }
+
+  /** Returns the time without progress after which the rollout fails. */
+  private long getDeadlineMillis(JobState job, TrackedJob tracked, UpdatePolicy policy) {
     long nowNanos = proposed.getNowNanos();
     long deadlineMillis = policy.getProgressDeadlineMs();
     boolean isOverdue = tracked.progress.getRemainingMillis(nowNanos, deadlineMillis) <= 0;
@@ -425,8 +445,7 @@ public final class Rollouts {
       tracked.progress.reset();
     }
     tracked.isProgressExtended = launchDeadlineMillis > 0;
-    return tracked.progress.getRemainingMillis(
-        nowNanos, Math.max(deadlineMillis, launchDeadlineMillis));
+    return Math.max(deadlineMillis, launchDeadlineMillis);
   }
 
   /**
@@ -495,6 +514,7 @@ public final class Rollouts {
   /** The pass that follows sets again the timers that the job still needs. */
   private boolean commitRecord(JobState job, TrackedJob tracked, Job.Builder record) {
     tracked.progressVersion = 0;
+ record.getRolloutBuilder().clearLastProgress();
     queue.cancelTimers(job.name());
     proposed.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(record));
     return true;

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement.reservation;
 
+import dev.tiller.core.placement.WaitingJobs;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Hold;
@@ -76,7 +77,7 @@ public final class Holds {
   // The jobs that could not reserve a worker because of the limit.
   private final NavigableSet<WaitingJob> contenders =
       new TreeSet<>(
-          Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name));
+          Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name).thenComparingLong(job -> job.id));
   // Until when each worker whose reservation has expired is left to the other jobs.
   private final Int2LongMap suspensionEndsByWorker = new Int2LongOpenHashMap();
   // When a service last left each worker that is or was reserved.
@@ -257,17 +258,15 @@ public final class Holds {
     return null;
   }
 
-  /** Ends the worker's holds that have served their purpose. {@code findJob} finds waiting jobs. */
-  public void checkHolds(WorkerState worker, Function<String, @Nullable WaitingJob> findJob) {
+  /** Ends the worker's holds that have served their purpose. */
+ public void checkHolds(WorkerState worker, WaitingJobs waitingJobs) {
     for (Hold queued : worker.worker().getQueuedHoldsList()) {
-      WaitingJob job = findJob.apply(queued.getJobName());
-      if (job == null || isObsolete(worker, queued, job)) {
+      if (findHolder(worker, queued, waitingJobs) == null) {
         removeHold(worker.id(), queued.getJobName());
       }
     }
     Hold hold = worker.worker().getHold();
-    WaitingJob job = findJob.apply(hold.getJobName());
-    if (job == null || isObsolete(worker, hold, job)) {
+    WaitingJob job = findHolder(worker, hold, waitingJobs); if (job == null) {
       removeHold(worker.id(), hold.getJobName());
       return;
     }
@@ -299,6 +298,11 @@ public final class Holds {
     } else {
       serviceBoundWorkerIds.remove(worker.id());
     }
+  }
+
+  /** A hold serves any request of its job. Returns null if it serves none. */
+  private @Nullable WaitingJob findHolder(WorkerState worker, Hold hold, WaitingJobs waitingJobs) {
+    return waitingJobs.listJobs(hold.getJobName()).stream().filter(job -> !isObsolete(worker, hold, job)).findFirst().orElse(null);
   }
 
   private boolean isObsolete(WorkerState worker, Hold hold, WaitingJob job) {

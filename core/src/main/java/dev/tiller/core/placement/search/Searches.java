@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives waiting jobs to planners, now or later. It makes every change of a {@link SearchState}. */
 public final class Searches {
   private static final Comparator<WaitingJob> DUE_ORDER =
-      Comparator.comparingLong(Searches::getDueNanos).thenComparing(job -> job.name);
+      Comparator.comparingLong(Searches::getDueNanos).thenComparing(job -> job.name).thenComparingLong(job -> job.id);
 
   private final ProposedState proposed;
   private final EvaluationDispatcher dispatcher;

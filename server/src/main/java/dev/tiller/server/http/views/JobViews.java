@@ -16,7 +16,7 @@ import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.jobs.WaitReasons;
-import dev.tiller.core.jobs.rollout.CanaryHealth;
+
 import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.Constraint;
@@ -232,13 +232,8 @@ public final class JobViews {
       }
     }
     Rollout rollout = job.record().getRollout();
-    Rollout.Status status = CanaryHealth.getRolloutStatus(state, job);
-    String waitReason = null;
-    if (status != rollout.getStatus()) {
-      waitReason = "a canary is no longer healthy";
-    } else if (hasOutdatedTask && status == Rollout.Status.RUNNING) {
-      waitReason = WaitReasons.explainRollout(state, job);
-    }
+    Rollout.Status status = rollout.getStatus();
+    String waitReason = hasOutdatedTask && status == Rollout.Status.RUNNING ? WaitReasons.explainRollout(state, job) : null;
     return new RolloutProgress(
         RolloutStatus.valueOf(status.name()),
         rollout.getVersion(),
