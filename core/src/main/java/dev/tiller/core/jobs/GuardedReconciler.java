@@ -43,7 +43,8 @@ public final class GuardedReconciler implements Placer.Client {
   }
 
   @Override
-  public List<WorkerRequest> fillSlots(String jobName, long revision, List<Integer> workerIds) { return reconciler.fillSlots(jobName, revision, workerIds);
+  public List<WorkerRequest> fillSlots(String jobName, long revision, List<Integer> workerIds) {
+    return reconciler.fillSlots(jobName, revision, workerIds);
   }
 
   @Override

@@ -107,7 +107,9 @@ public final class JobEdit {
 
   /** Stops the slot's task, whose successor is to have the target revision. */
   void vacateSlot(Slot slot) {
-    stopTask(slot.toBuilder().setDesiredRevision(goal.target().getRevision()).build(), StopReason.UPDATED);
+    stopTask(
+        slot.toBuilder().setDesiredRevision(goal.target().getRevision()).build(),
+        StopReason.UPDATED);
   }
 
   private Slot expediteIfForced(Slot slot) {

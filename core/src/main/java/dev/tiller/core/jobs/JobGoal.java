@@ -1,9 +1,9 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.jobs.rollout.DesiredRevisions;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
+import dev.tiller.core.jobs.rollout.DesiredRevisions;
 import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -84,7 +84,6 @@ public record JobGoal(
     return target.getSpec();
   }
 
-
   /** Returns whether new slots get another revision than the target's. */
   public boolean isHeld() {
     return fallback.getRevision() != target.getRevision();
@@ -120,7 +119,9 @@ public record JobGoal(
 
   /** See {@link SlotFlag#RESTORED}. */
   boolean isRestored(Slot slot) {
-    return wasRestored(slot) && stable.getRevision() != target.getRevision() && !desiresTarget(slot);
+    return wasRestored(slot)
+        && stable.getRevision() != target.getRevision()
+        && !desiresTarget(slot);
   }
 
   /** Also returns true if the rollout has updated {@code slot} again since. */
@@ -183,7 +184,8 @@ public record JobGoal(
   /** Returns whether the slot's volume keeps it on one worker. */
   public boolean isPinned(@Nullable Slot slot) {
     return slot != null
-        && (isPinned(slot, getSpec()) || (isPinned(slot, fallback.getSpec()) && !desiresTarget(slot)));
+        && (isPinned(slot, getSpec())
+            || (isPinned(slot, fallback.getSpec()) && !desiresTarget(slot)));
   }
 
   /** Returns whether a task of {@code spec} cannot start, because its worker lacks the volume. */

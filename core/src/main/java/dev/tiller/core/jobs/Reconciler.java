@@ -141,17 +141,25 @@ public final class Reconciler {
     if (goal == null
         || !goal.active()
         || !goal.job().record().getQuarantineReason().isEmpty()
-        || holdJob(goal)) { return List.of(); }
+        || holdJob(goal)) {
+      return List.of();
+    }
     if (SystemVolumes.moveVolumes(proposed, goal, () -> workerIds.stream().mapToInt(id -> id))) {
-      queue.markDirty(name); return List.of(); }
+      queue.markDirty(name);
+      return List.of();
+    }
     TrackedJob tracked = trackJob(goal);
     SlotTable table = tracked.table;
     boolean current = refreshTable(goal, tracked) != null;
     SlotClassifier classifier = createClassifier(goal, tracked);
     var edit = new JobEdit(proposed, goal, tracked, placements);
     var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
-    Vacancies vacancies = revision == goal.stable().getRevision() && revision != goal.target().getRevision() ? Vacancies.ofStable(goal, table) : Vacancies.ofTarget(goal, table);
- if (goal.strategy().hasSlotPerWorker()) { decisions.fillWorkerSlots(classifier, vacancies, workerIds);
+    Vacancies vacancies =
+        revision == goal.stable().getRevision() && revision != goal.target().getRevision()
+            ? Vacancies.ofStable(goal, table)
+            : Vacancies.ofTarget(goal, table);
+    if (goal.strategy().hasSlotPerWorker()) {
+      decisions.fillWorkerSlots(classifier, vacancies, workerIds);
     } else {
       // Only a current table tells which extra slots are needed.
       int indexLimit = current ? Integer.MAX_VALUE : goal.getSpec().getCount();
@@ -270,7 +278,6 @@ public final class Reconciler {
       updateBlockedReason(goal, table);
       endRebalance(goal, tracked);
       requestWorkers(goal, tracked);
-      
     }
   }
 
@@ -293,14 +300,15 @@ public final class Reconciler {
     }
   }
 
-
   private void requestWorkers(JobGoal goal, TrackedJob tracked) {
     SlotTable table = tracked.table;
     boolean isHeld = holdJob(goal);
     if (!isHeld && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
       announceRequest(goal, table);
     } else {
-      placements.setRequests( goal.job().name(), isHeld ? List.of() : WorkerRequests.createRequests(proposed, goal, tracked));
+      placements.setRequests(
+          goal.job().name(),
+          isHeld ? List.of() : WorkerRequests.createRequests(proposed, goal, tracked));
     }
   }
 
@@ -466,10 +474,11 @@ public final class Reconciler {
     Job record = goal.job().record();
     String reason = WaitReasons.explainEmptySlots(goal.job(), table);
     boolean hasVacancies = Vacancies.hasAny(goal, table);
- if (!hasVacancies && !record.getBlockedReason().equals(reason)) {
+    if (!hasVacancies && !record.getBlockedReason().equals(reason)) {
       writeRecord(
           goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());
-    } else if (hasVacancies && heldJobs.isClusterHeld()
+    } else if (hasVacancies
+        && heldJobs.isClusterHeld()
         && !record.getBlockedReason().equals(WaitReasons.START_HOLD)) {
       writeRecord(
           goal.job().name(),

@@ -15,6 +15,7 @@ import static dev.tiller.core.jobs.SlotFlag.EXTRA_UPDATED;
 import static dev.tiller.core.jobs.SlotFlag.FAILED_ON_NEW_WORKER;
 import static dev.tiller.core.jobs.SlotFlag.FAILING;
 import static dev.tiller.core.jobs.SlotFlag.FAILING_EXEMPT;
+import static dev.tiller.core.jobs.SlotFlag.HEALTHY_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.LIVE;
 import static dev.tiller.core.jobs.SlotFlag.LOCAL_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.MISPLACED;
@@ -22,12 +23,12 @@ import static dev.tiller.core.jobs.SlotFlag.MOVING;
 import static dev.tiller.core.jobs.SlotFlag.OBSOLETE;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.PENDING_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.REGULAR;
 import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
 import static dev.tiller.core.jobs.SlotFlag.RESTORED;
 import static dev.tiller.core.jobs.SlotFlag.RETAINED;
-import static dev.tiller.core.jobs.SlotFlag.PENDING_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.SIGNAL_DUE;
 import static dev.tiller.core.jobs.SlotFlag.SILENT;
 import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
@@ -45,7 +46,6 @@ import static dev.tiller.core.jobs.SlotFlag.UPDATED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BLOCKED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_DEFERRED;
-import static dev.tiller.core.jobs.SlotFlag.HEALTHY_CANARY;
 
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.TaskEnds;
@@ -58,7 +58,6 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.RestartPolicy;
-import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -94,7 +93,8 @@ public final class SlotClassifier {
           SILENT,
           COMPLETED,
           ABANDONED,
-          CANARY_CANDIDATE, PENDING_CANARY,
+          CANARY_CANDIDATE,
+          PENDING_CANARY,
           UPDATE_DEFERRED,
           PRIOR_VACANCY,
           MOVING,
@@ -159,7 +159,9 @@ public final class SlotClassifier {
             goal.stable().getRevision(),
             goal.isLimitedToCanaries(),
             strategy.hasSlotPerWorker() && goal.isTargetUnproven(),
-            job.record().hasRollout() && !job.record().getRollout().getPromoted() && !spec.getUpdate().getAutoPromote(),
+            job.record().hasRollout()
+                && !job.record().getRollout().getPromoted()
+                && !spec.getUpdate().getAutoPromote(),
             job.record().getRollout().getVersion(),
             spec.getRestart(),
             spec.getUpdate().getProgressDeadlineMs(),
@@ -202,7 +204,6 @@ public final class SlotClassifier {
     return delayMillis;
   }
 
-  
   long classifySlot(int index, int extraCount) {
     work += workPerSlot;
     delayMillis = Long.MAX_VALUE;
@@ -218,9 +219,7 @@ public final class SlotClassifier {
       flags |= goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
     }
     if (strategy.isRegular(state, spec, index, slot)) {
-      return flags
-          | REGULAR.mask
-          | applyExemption(index, slot, classifyDesiredSlot(index, slot));
+      return flags | REGULAR.mask | applyExemption(index, slot, classifyDesiredSlot(index, slot));
     }
     if (strategy.hasSlotPerWorker()) {
       return flags | classifyIneligibleSlot(index, slot);
@@ -232,9 +231,12 @@ public final class SlotClassifier {
   }
 
   private boolean isHealthyCanary(@Nullable Slot slot) {
-    return slot != null && inputs.needsManualPromotion() && CanaryHealth.isHealthyCanary(state, job, slot) ; }
+    return slot != null
+        && inputs.needsManualPromotion()
+        && CanaryHealth.isHealthyCanary(state, job, slot);
+  }
 
- private long classifyHealthRestart(Slot slot) {
+  private long classifyHealthRestart(Slot slot) {
     Task task = slot.getTask();
     if (task.getCheckFailure() == CheckFailure.AT_THRESHOLD && !Slots.isStopping(task)) {
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -527,7 +529,8 @@ public final class SlotClassifier {
     } else if (slot != null && goal.isRestored(slot)) {
       return classifyStableRestart(index, slot);
     }
-    long flags = MOVING.maskIf(slot != null && slot.getLastEnd().getReason() == StopReason.REBALANCED);
+    long flags =
+        MOVING.maskIf(slot != null && slot.getLastEnd().getReason() == StopReason.REBALANCED);
     if (slot != null && goal.desiresTarget(slot)) {
       boolean isPending = slot.getLastEnd().getRevision() != inputs.targetRevision();
       return flags

@@ -54,7 +54,8 @@ final class SlotDecisions {
     this.tracked = tracked;
     this.table = tracked.table;
     this.edit = edit;
-    this.missingCanaryCount = table.isCurrent() ? AvailabilityBudget.countMissingCanaries(goal, table) : -1;
+    this.missingCanaryCount =
+        table.isCurrent() ? AvailabilityBudget.countMissingCanaries(goal, table) : -1;
   }
 
   void endShutdownDelays() {
@@ -293,7 +294,9 @@ final class SlotDecisions {
       if (table.hasFlag(workerId, SlotFlag.LOCAL_VACANCY) && !edit.hasEdited(workerId)) {
         startOnOwnWorker(workerId);
       }
-      if (!table.hasFlag(workerId, vacancies.flag()) && vacancies.containsSlot(workerId) && !edit.hasEdited(workerId)) {
+      if (!table.hasFlag(workerId, vacancies.flag())
+          && vacancies.containsSlot(workerId)
+          && !edit.hasEdited(workerId)) {
         startTask(workerId, vacancies.version(), workerId);
       }
     }
@@ -303,22 +306,26 @@ final class SlotDecisions {
    * Fills vacancies below {@code indexLimit}, each on its own worker or on one of {@code
    * workerIds}.
    */
-  void fillVacancies(SlotClassifier classifier, Vacancies vacancies, List<Integer> workerIds, int indexLimit) {
+  void fillVacancies(
+      SlotClassifier classifier, Vacancies vacancies, List<Integer> workerIds, int indexLimit) {
     Deque<Integer> offered = new ArrayDeque<>(workerIds);
     JobVersion version = vacancies.version();
-    BooleanSupplier fillsLastAttempts = Suppliers.memoize(() -> requestsLastAttempts(vacancies))::get;
+    BooleanSupplier fillsLastAttempts =
+        Suppliers.memoize(() -> requestsLastAttempts(vacancies))::get;
     Supplier<Multiset<String>> offeredNames = Suppliers.memoize(() -> collectWorkerNames(offered));
     Supplier<Deque<Integer>> destinationIds = Suppliers.memoize(this::listDestinations);
     // A start on the slot's own worker uses no offer, so the offers alone do not bound the edit.
     int maxWrittenCount = JobEdit.MAX_SLOT_COUNT + 2 * workerIds.size();
     boolean needsPass = false;
-    int index = vacancies.findNext(0); for (int count = 0;
+    int index = vacancies.findNext(0);
+    for (int count = 0;
         index >= 0
             && index < indexLimit
             && !offered.isEmpty()
             && edit.getWrittenSlots().size() < maxWrittenCount
             && count < workerIds.size() + goal.getVacancyWindow();
-        count++, index = vacancies.findNext(index + 1)) { Slot slot = goal.job().slots().get(index);
+        count++, index = vacancies.findNext(index + 1)) {
+      Slot slot = goal.job().slots().get(index);
       // Once the edit is full, each offer admits one pinned slot. The next pass starts the others.
       if (edit.isFull()
           && slot != null
@@ -332,11 +339,16 @@ final class SlotDecisions {
         table.refreshSlot(classifier, index);
       }
       boolean needsWorker =
-          vacancies.containsSlot(index) && mayStart(index, version) && !edit.hasEdited(index) && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
+          vacancies.containsSlot(index)
+              && mayStart(index, version)
+              && !edit.hasEdited(index)
+              && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;
         int workerId = goal.findOwnWorkerId(proposed.getState(), index, slot);
- if (offered.remove(workerId)) { startTask(index, version, workerId); }
+        if (offered.remove(workerId)) {
+          startTask(index, version, workerId);
+        }
       }
       if (needsWorker && slot != null && goal.isOnLastAttempt(slot)) {
         needsWorker = fillsLastAttempts.getAsBoolean();
@@ -349,8 +361,7 @@ final class SlotDecisions {
       while (needsWorker && !offered.isEmpty()) {
         int workerId = offered.remove();
         needsWorker =
-            startPinnedVacancy(classifier, workerId)
-                || !startTask(index, version, workerId);
+            startPinnedVacancy(classifier, workerId) || !startTask(index, version, workerId);
       }
     }
     if (needsPass) {
@@ -398,15 +409,15 @@ final class SlotDecisions {
   }
 
   /** Otherwise the offered workers were chosen without regard to where a slot has failed. */
-  private boolean requestsLastAttempts(Vacancies vacancies) { WorkerRequest request = WorkerRequests.createRequest(proposed, goal, tracked, vacancies);
+  private boolean requestsLastAttempts(Vacancies vacancies) {
+    WorkerRequest request = WorkerRequests.createRequest(proposed, goal, tracked, vacancies);
     return request != null && !request.failedWorkerIds().isEmpty();
   }
 
   private boolean startOnOwnWorker(int index) {
     Slot slot = goal.job().slots().get(index);
     int workerId = goal.findOwnWorkerId(proposed.getState(), index, slot);
-    if (!edit.mustLeave(slot, workerId)
-        && startTask(index, getVacancyVersion(index), workerId)) {
+    if (!edit.mustLeave(slot, workerId) && startTask(index, getVacancyVersion(index), workerId)) {
       return true;
     }
     clearFlag(index, SlotFlag.LOCAL_VACANCY);
@@ -432,7 +443,8 @@ final class SlotDecisions {
   }
 
   private boolean isCandidate(int index, JobVersion version) {
-    return table.hasFlag(index, SlotFlag.CANARY_CANDIDATE) && version.getRevision() == goal.target().getRevision();
+    return table.hasFlag(index, SlotFlag.CANARY_CANDIDATE)
+        && version.getRevision() == goal.target().getRevision();
   }
 
   private JobVersion getVacancyVersion(int index) {

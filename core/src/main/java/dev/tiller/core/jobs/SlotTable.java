@@ -1,7 +1,6 @@
 package dev.tiller.core.jobs;
 
 import dev.tiller.core.controller.queue.TimerSet;
-
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.collections.IntTrie;
@@ -20,8 +19,6 @@ public final class SlotTable {
   private static final int MAX_SCANNED_LENGTH = 64;
 
   private static final long[] NO_FLAGS = {};
-
-  
 
   private final int[] counts = new int[SlotFlag.COUNT];
   private @Nullable BitSet @Nullable [] indexesByFlag;
@@ -102,7 +99,6 @@ public final class SlotTable {
     return newestUpdatedTaskId;
   }
 
-
   /** Clears {@code flag} until the slot is classified again, so that an attempt is not repeated. */
   void clearFlag(int index, SlotFlag flag) {
     setFlags(index, flagsByIndex[index] & ~flag.mask);
@@ -164,7 +160,7 @@ public final class SlotTable {
 
   /** Classifies one slot. {@link #refreshSlots} must have seen {@code classifier}. */
   void refreshSlot(SlotClassifier classifier, int index) {
-    
+
     staleIndexes.clear(index);
     setFlags(index, classifier.classifySlot(index, extraCount));
     Slot updated = hasFlag(index, SlotFlag.UPDATED) ? classifier.getSlots().get(index) : null;

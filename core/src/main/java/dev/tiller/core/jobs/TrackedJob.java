@@ -45,8 +45,6 @@ public final class TrackedJob {
   public int progressCount;
   public long progressTaskId;
 
-  
-
   /** Whether {@link #progress} has passed the job's deadline, but not that of a starting task. */
   public boolean isProgressExtended;
 

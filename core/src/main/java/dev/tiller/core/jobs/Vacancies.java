@@ -11,7 +11,8 @@ import dev.tiller.core.model.JobVersion;
  */
 public record Vacancies(SlotTable table, JobVersion version, SlotFlag flag, int canaryAllowance) {
   static Vacancies ofTarget(JobGoal goal, SlotTable table) {
-    return new Vacancies(table, goal.target(), SlotFlag.TARGET_VACANCY, countAllowedCandidates(goal, table));
+    return new Vacancies(
+        table, goal.target(), SlotFlag.TARGET_VACANCY, countAllowedCandidates(goal, table));
   }
 
   static Vacancies ofStable(JobGoal goal, SlotTable table) {
@@ -32,7 +33,8 @@ public record Vacancies(SlotTable table, JobVersion version, SlotFlag flag, int 
   }
 
   int countSlots() {
-    return table.getCount(flag) + (canaryAllowance > 0 ? table.getCount(SlotFlag.CANARY_CANDIDATE) : 0);
+    return table.getCount(flag)
+        + (canaryAllowance > 0 ? table.getCount(SlotFlag.CANARY_CANDIDATE) : 0);
   }
 
   /** Returns how many of the slots may start the version together. */

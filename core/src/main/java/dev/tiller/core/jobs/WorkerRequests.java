@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs;
 
-import java.util.Objects;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.counted.SlotReservations;
 import dev.tiller.core.model.Constraint;
@@ -10,6 +9,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.placement.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a job's vacancies to the {@code Placer}. */
@@ -17,12 +17,15 @@ final class WorkerRequests {
   private WorkerRequests() {}
 
   /** Returns one request for each revision that has vacancies, that of the stable version first. */
-  static List<WorkerRequest> createRequests(ProposedState proposed, JobGoal goal, TrackedJob tracked) {
+  static List<WorkerRequest> createRequests(
+      ProposedState proposed, JobGoal goal, TrackedJob tracked) {
     if (!Vacancies.hasAny(goal, tracked.table)) {
       return List.of();
     }
-    WorkerRequest stable = createRequest(proposed, goal, tracked, Vacancies.ofStable(goal, tracked.table));
-    WorkerRequest target = createRequest(proposed, goal, tracked, Vacancies.ofTarget(goal, tracked.table));
+    WorkerRequest stable =
+        createRequest(proposed, goal, tracked, Vacancies.ofStable(goal, tracked.table));
+    WorkerRequest target =
+        createRequest(proposed, goal, tracked, Vacancies.ofTarget(goal, tracked.table));
     if (stable == null || target == null) {
       return List.of(Objects.requireNonNull(stable == null ? target : stable));
     }
@@ -30,12 +33,15 @@ final class WorkerRequests {
   }
 
   /**
-   * Returns null if there is no vacancy. Slots that volumes pin are requested once no other
-   * waits; until then they take those of the offered workers that are theirs. Slots on their last
-   * attempt come before those, but after the others, which need not avoid their workers.
+   * Returns null if there is no vacancy. Slots that volumes pin are requested once no other waits;
+   * until then they take those of the offered workers that are theirs. Slots on their last attempt
+   * come before those, but after the others, which need not avoid their workers.
    */
   static @Nullable WorkerRequest createRequest(
-      ProposedState proposed, JobGoal goal, TrackedJob tracked, Vacancies vacancies) { if (vacancies.countTasks() == 0) { return null; }
+      ProposedState proposed, JobGoal goal, TrackedJob tracked, Vacancies vacancies) {
+    if (vacancies.countTasks() == 0) {
+      return null;
+    }
     List<Integer> avoidedWorkerIds = new ArrayList<>();
     List<Integer> failedWorkerIds = new ArrayList<>();
     boolean hasVacatedWorker = false;
@@ -69,7 +75,9 @@ final class WorkerRequests {
     }
 
     return new WorkerRequest(
-        goal.job().name(), vacancies.version().getRevision(), isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
+        goal.job().name(),
+        vacancies.version().getRevision(),
+        isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
         Math.min(vacancies.countTasks(), isPinned ? examinedCount : slotCount),
         avoidedWorkerIds,
         failedWorkerIds,

@@ -35,7 +35,7 @@ final class BlockedPlanHandler {
 
   private final ProposedState proposed;
   private final WaitingJobs waitingJobs;
- private final BlockedJobs blockedJobs;
+  private final BlockedJobs blockedJobs;
   private final CapacityOfferDispatcher offerDispatcher;
   private final Holds holds;
   private final ClaimChecks claimChecks;
@@ -49,7 +49,7 @@ final class BlockedPlanHandler {
       PreemptionDeferrals deferrals) {
     this.proposed = proposed;
     this.waitingJobs = queue.waitingJobs;
- this.blockedJobs = queue.blockedJobs;
+    this.blockedJobs = queue.blockedJobs;
     this.offerDispatcher = queue.offerDispatcher;
     this.holds = queue.holds;
     this.claimChecks = queue.claimChecks;
@@ -161,7 +161,10 @@ final class BlockedPlanHandler {
             + job.request.reasonSuffix();
   }
 
-  void recordReason(WaitingJob job, String reason, boolean isRefresh) { if (!waitingJobs.givesReason(job)) { return; }
+  void recordReason(WaitingJob job, String reason, boolean isRefresh) {
+    if (!waitingJobs.givesReason(job)) {
+      return;
+    }
     JobState state = Objects.requireNonNull(proposed.getState().findJob(job.name), job.name);
     Job record = state.record();
     long waitingSinceMicros = Ranks.getWaitingSinceMicros(job.rank);

@@ -85,7 +85,6 @@ public final class ForkedPlacements implements PlacementRequests {
     return Fit.isHeldAgainst(worker, job.name(), rank);
   }
 
-
   @Override
   public boolean admitTask(JobState job, NewTask task, long workLimit) {
     if (shared.claims.hasClaimBefore(shared.computeRank(job))) {

@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import java.util.List;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -26,6 +25,7 @@ import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +147,7 @@ public final class PlacementQueue implements PlacementRequests {
   }
 
   /** Returns whether tasks are exiting whose capacity is kept for the job. */
- public boolean isAwaitingVictims(String jobName) {
+  public boolean isAwaitingVictims(String jobName) {
     return holds.getAwaitedTaskCount(jobName) > 0;
   }
 
@@ -158,14 +158,20 @@ public final class PlacementQueue implements PlacementRequests {
       return true;
     }
     offerDispatcher.pollChanges();
-    WaitingJob waiting = waitingJobs.findJob(job.name(), other -> other.request.spec().getTask().getResources().equals(task.resources()));
- return claimChecks.admitTask(task, waiting, rank, workLimit);
+    WaitingJob waiting =
+        waitingJobs.findJob(
+            job.name(),
+            other -> other.request.spec().getTask().getResources().equals(task.resources()));
+    return claimChecks.admitTask(task, waiting, rank, workLimit);
   }
 
   /** Returns whether the job has requested workers, and is not yet offered freed capacity. */
   public boolean isPlanning(String jobName) {
-    return waitingJobs.listJobs(jobName).stream().anyMatch(job ->
-        job.getTaskCount() > 0 && !job.hasSearchError && (!job.isBlocked() || job.unconfirmedSequence != 0));
+    return waitingJobs.listJobs(jobName).stream()
+        .anyMatch(job ->
+            job.getTaskCount() > 0
+                && !job.hasSearchError
+                && (!job.isBlocked() || job.unconfirmedSequence != 0));
   }
 
   /** Other jobs wait for this one, so its searches use the leader's planner. Null is no job. */

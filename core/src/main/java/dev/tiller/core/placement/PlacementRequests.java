@@ -1,11 +1,11 @@
 package dev.tiller.core.placement;
 
-import java.util.List;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's step requests of the {@link PlacementQueue}, which all partitions share. */
@@ -22,7 +22,9 @@ public interface PlacementRequests {
    */
   void announceRequest(String jobName, JobSpec spec, int vacancyCount);
 
-  /** Replaces the job's previous requests and its announcement. The first gives its blocked reason. */
+  /**
+   * Replaces the job's previous requests and its announcement. The first gives its blocked reason.
+   */
   void setRequests(String jobName, List<WorkerRequest> requests);
 
   /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
@@ -32,8 +34,6 @@ public interface PlacementRequests {
    * Returns whether the free capacity of {@code worker} is kept for a blocked job that is first.
    */
   boolean isReserved(WorkerState worker, JobState job);
-
-  
 
   /** See {@link ClaimChecks#admitTask}. */
   boolean admitTask(JobState job, NewTask task, long workLimit);

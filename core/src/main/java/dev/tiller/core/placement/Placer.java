@@ -27,7 +27,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds workers for the slots that reconciliation leaves without one. Planners do every search;
@@ -37,8 +36,8 @@ public final class Placer {
   /** The reconciler, as the placer sees it. */
   public interface Client {
     /**
-     * Starts the job's slots that wait for {@code revision} on those of {@code workerIds} that pass every check against
-     * the proposed state. Returns the job's remaining requests.
+     * Starts the job's slots that wait for {@code revision} on those of {@code workerIds} that pass
+     * every check against the proposed state. Returns the job's remaining requests.
      */
     List<WorkerRequest> fillSlots(String jobName, long revision, List<Integer> workerIds);
 
@@ -216,8 +215,7 @@ public final class Placer {
   }
 
   /** Records that a partition has checked the plan. {@code remaining} are the slots that wait. */
-  public void finishGrantedPlan(
-      QueuedPlan queued, int placedCount, List<WorkerRequest> remaining) {
+  public void finishGrantedPlan(QueuedPlan queued, int placedCount, List<WorkerRequest> remaining) {
     List<Integer> workerIds = queued.plan.getWorkerIdsList();
     recordPlacements(queued.job, workerIds, placedCount, remaining);
     finishUnit(queued, workerIds, placedCount, /* isLast= */ true);
@@ -268,7 +266,8 @@ public final class Placer {
     }
     // The job may not have been reconciled since its task ended.
     client.runGuarded(jobName, () -> resumeJob(jobName));
-    WaitingJob job = waitingJobs.findJob(jobName, waiting -> waiting.request.hasVacatedWorker()); if (job != null && job.getTaskCount() > 0 && job.awaitsSearch()) {
+    WaitingJob job = waitingJobs.findJob(jobName, waiting -> waiting.request.hasVacatedWorker());
+    if (job != null && job.getTaskCount() > 0 && job.awaitsSearch()) {
       holds.holdWorker(workerId, job, 0);
       job.heldVacatedWorkerIds.add(workerId);
     }
@@ -367,7 +366,9 @@ public final class Placer {
     if (placedCount == 0) {
       offerDispatcher.declineOffer(offer);
       // The worker now passes the job's rank, which its other request shares.
-      waitingJobs.listJobs(job.name).stream().filter(other -> !other.equals(job) && other.countFits(offer.worker()) > 0).forEach(searches::requestSearch);
+      waitingJobs.listJobs(job.name).stream()
+          .filter(other -> !other.equals(job) && other.countFits(offer.worker()) > 0)
+          .forEach(searches::requestSearch);
     } else if (job.isUnsatisfiable && job.isBlocked() && job.getTaskCount() > 0) {
       job.isUnsatisfiable = false;
       searches.requestSearch(job);

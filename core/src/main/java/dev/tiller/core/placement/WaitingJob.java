@@ -30,8 +30,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the placer knows of a job's slots that wait for workers for one revision. A system job always has one, so that
- * a joining worker is offered to it in its turn. A change of what the tasks need makes a new one.
+ * What the placer knows of a job's slots that wait for workers for one revision. A system job
+ * always has one, so that a joining worker is offered to it in its turn. A change of what the tasks
+ * need makes a new one.
  */
 public final class WaitingJob {
   /** Up to this many slots, the controller reads them itself and needs no planner's snapshot. */
@@ -49,9 +50,9 @@ public final class WaitingJob {
   private static final int EVALUATION_WORK = 20;
 
   /** Orders the two requests of one job. */
- public final long id;
+  public final long id;
 
- public final String name;
+  public final String name;
   public final long rank;
   public final WorkerUsage demand;
   public final boolean isSystemJob;
@@ -105,7 +106,8 @@ public final class WaitingJob {
   private final ArrayDeque<RecentPlacements> recentPlacements = new ArrayDeque<>(0);
   private int recentPlacementCount;
 
-  WaitingJob(long id, WorkerRequest request, long waitingSinceMicros, long nowNanos) { this.id = id;
+  WaitingJob(long id, WorkerRequest request, long waitingSinceMicros, long nowNanos) {
+    this.id = id;
     JobSpec spec = request.spec();
     this.name = request.jobName();
     this.request = request;

@@ -1,9 +1,7 @@
 package dev.tiller.core.placement;
 
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.HashMultimap;
-import java.util.ArrayList;
-import java.util.function.Predicate;
+import com.google.common.collect.SetMultimap;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.placement.reservation.Claims;
@@ -11,15 +9,17 @@ import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Creates, updates and removes a {@link WaitingJob} for each request. Those of a job share a rank. */
+/**
+ * Creates, updates and removes a {@link WaitingJob} for each request. Those of a job share a rank.
+ */
 public final class WaitingJobs {
   private final ProposedState proposed;
   private final Searches searches;
@@ -31,7 +31,7 @@ public final class WaitingJobs {
   private final Map<String, JobSpec> systemSpecsByName = new HashMap<>();
   private final SetMultimap<String, WaitingJob> jobsWithBlockedTasks = HashMultimap.create();
   private long lastWaitingSinceMicros;
- private long lastId;
+  private long lastId;
 
   WaitingJobs(
       ProposedState proposed,
@@ -101,7 +101,8 @@ public final class WaitingJobs {
 
   /** See {@link PlacementRequests#announceRequest}. */
   void announceRequest(String jobName, JobSpec spec, int vacancyCount) {
-    WaitingJob job = findJob(jobName); if (job != null && job.isSystemJob) {
+    WaitingJob job = findJob(jobName);
+    if (job != null && job.isSystemJob) {
       claims.setClaim(job, 1);
     } else if (countWaitingTasks(jobName, vacancyCount) > WaitingJob.BULK_TASK_COUNT) {
       // A job that an earlier leader found blocked stays so, in all likelihood.
@@ -149,19 +150,22 @@ public final class WaitingJobs {
     if (old == spec) {
       return false;
     }
-    WaitingJob job = findJob(jobName); return job == null || job.getTaskCount() == 0;
+    WaitingJob job = findJob(jobName);
+    return job == null || job.getTaskCount() == 0;
   }
 
   /** Starts a search for each request that a planner must see, and returns the job's elements. */
   List<WaitingJob> updateRequests(String jobName, List<WorkerRequest> newRequests) {
-    List<WorkerRequest> requests = newRequests.isEmpty() ? listStandingRequests(jobName) : newRequests;
+    List<WorkerRequest> requests =
+        newRequests.isEmpty() ? listStandingRequests(jobName) : newRequests;
     List<WaitingJob> oldJobs = listJobs(jobName);
     if (requests.isEmpty()) {
       jobsByName.remove(jobName);
       oldJobs.forEach(this::removeJob);
       return List.of();
     }
-    boolean wasBlockedEarlier = oldJobs.isEmpty() && findWaitingSinceMicros(jobName) != Ranks.NOT_WAITING;
+    boolean wasBlockedEarlier =
+        oldJobs.isEmpty() && findWaitingSinceMicros(jobName) != Ranks.NOT_WAITING;
     long sinceMicros = assignWaitingSinceMicros(jobName);
     List<WaitingJob> jobs = new ArrayList<>(requests.size());
     for (WorkerRequest request : requests) {
@@ -188,7 +192,8 @@ public final class WaitingJobs {
   }
 
   /** If both elements have the needs of {@code request}, it keeps the one of its revision. */
-  private static @Nullable WaitingJob findSameNeeds(List<WaitingJob> jobs, WorkerRequest request, List<WaitingJob> usedJobs) {
+  private static @Nullable WaitingJob findSameNeeds(
+      List<WaitingJob> jobs, WorkerRequest request, List<WaitingJob> usedJobs) {
     WaitingJob found = null;
     for (WaitingJob job : jobs) {
       if (!usedJobs.contains(job)
@@ -201,11 +206,14 @@ public final class WaitingJobs {
   }
 
   /** A system job wants every worker that joins, even while none of its slots waits. */
-  private List<WorkerRequest> listStandingRequests(String jobName) { JobSpec spec = systemSpecsByName.get(jobName); return spec == null ? List.of() : List.of(createEmptyRequest(jobName, spec));
+  private List<WorkerRequest> listStandingRequests(String jobName) {
+    JobSpec spec = systemSpecsByName.get(jobName);
+    return spec == null ? List.of() : List.of(createEmptyRequest(jobName, spec));
   }
 
   private static WorkerRequest createEmptyRequest(String jobName, JobSpec spec) {
-    return new WorkerRequest(jobName, 0, spec, 0, List.of(), List.of(), false, false, _ -> false, "");
+    return new WorkerRequest(
+        jobName, 0, spec, 0, List.of(), List.of(), false, false, _ -> false, "");
   }
 
   private WaitingJob createJob(WorkerRequest request, long waitingSinceMicros) {
@@ -259,7 +267,10 @@ public final class WaitingJobs {
 
   /** Returns whether the job is blocked without a recorded reason, and no search will give one. */
   private boolean lacksReason(WaitingJob job) {
-    if (job.awaitsSearch() || !job.isBlocked() || job.getTaskCount() == 0 || !givesReason(job)) { return false; } JobState state = proposed.getState().findJob(job.name);
+    if (job.awaitsSearch() || !job.isBlocked() || job.getTaskCount() == 0 || !givesReason(job)) {
+      return false;
+    }
+    JobState state = proposed.getState().findJob(job.name);
     return state != null && state.record().getBlockedReason().isEmpty();
   }
 

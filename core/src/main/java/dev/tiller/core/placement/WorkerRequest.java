@@ -18,7 +18,9 @@ import java.util.function.IntPredicate;
  * @param reasonSuffix is appended to the job's blocked reason
  */
 public record WorkerRequest(
-    String jobName, long revision, JobSpec spec,
+    String jobName,
+    long revision,
+    JobSpec spec,
     int taskCount,
     List<Integer> avoidedWorkerIds,
     List<Integer> failedWorkerIds,

@@ -2,7 +2,6 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.jobs.rollout.CanaryHealth;
 import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;

@@ -97,10 +97,8 @@ class HeldRolloutTest {
     }
 
     @Test
-    
     void newVersionStartsAtOnce() {
       assertThat(job.listWorkerIds()).containsExactly(1);
     }
-
   }
 }

@@ -7,7 +7,6 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slots;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rollout awaits promotion with one canary when a submission asks for a second. */
 class LateCanaryTest {
@@ -27,7 +26,6 @@ class LateCanaryTest {
   }
 
   @Test
-  
   void rolloutFailsIfTheSecondCanaryNeverBecomesHealthy() {
     job.fixture.advanceBy(2 * DEADLINE_MILLIS);
 

@@ -1,6 +1,5 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.StopTask;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.StopTask;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,9 +31,17 @@ class ScaleDownMoveTest {
         .isEqualTo(Rollout.Status.AWAITING_PROMOTION);
 
     // The rollout awaits the budget to take a third slot.
-    fixture.decideCommand(Command.newBuilder().setStopTask(StopTask.newBuilder().setJobName("web").setSlotIndex(1).setTaskId(fleet.getTask("web", 1).getId())));
- spec.getUpdateBuilder().setCanary(3);
- fixture.putJob(spec); fleet.submitCommand( Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName("web")));
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setStopTask(
+                StopTask.newBuilder()
+                    .setJobName("web")
+                    .setSlotIndex(1)
+                    .setTaskId(fleet.getTask("web", 1).getId())));
+    spec.getUpdateBuilder().setCanary(3);
+    fixture.putJob(spec);
+    fleet.submitCommand(
+        Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName("web")));
     for (int round = 0; round < 20; round++) {
       fixture.runRound();
     }

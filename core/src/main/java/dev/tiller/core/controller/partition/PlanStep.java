@@ -32,7 +32,8 @@ final class PlanStep extends JobStep {
     List<Integer> workerIds = queued.plan.getWorkerIdsList();
     long lastTaskId = partition.fork.getLastTaskId();
     partition.placements.setGrantedWorkers(workerIds);
-    List<WorkerRequest> remaining = partition.reconciler.fillSlots(jobName, queued.job.request.revision(), workerIds);
+    List<WorkerRequest> remaining =
+        partition.reconciler.fillSlots(jobName, queued.job.request.revision(), workerIds);
     int placedCount = (int) (partition.fork.getLastTaskId() - lastTaskId);
     partition.fork.runShared(
         () -> partition.shared.placer().finishGrantedPlan(queued, placedCount, remaining));

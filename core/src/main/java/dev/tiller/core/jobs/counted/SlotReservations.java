@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs.counted;
 
-import dev.tiller.core.jobs.Vacancies;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.JobEdit;
@@ -8,6 +7,7 @@ import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
 import dev.tiller.core.jobs.TrackedJob;
+import dev.tiller.core.jobs.Vacancies;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
@@ -73,11 +73,15 @@ public final class SlotReservations {
         || destinations.admitsExtraTask(proposed, goal, worker, requiredCount);
   }
 
-  private boolean hasOnlyExtraSlots(Vacancies vacancies) { return goal.isExtra(vacancies.findNext(0));
+  private boolean hasOnlyExtraSlots(Vacancies vacancies) {
+    return goal.isExtra(vacancies.findNext(0));
   }
 
-  /** Returns whether a vacancy may start on the worker: a pinned one, or any of {@code vacancies}. */
- public boolean acceptsWorker(int workerId, Vacancies vacancies) { JobSpec spec = vacancies.version().getSpec();
+  /**
+   * Returns whether a vacancy may start on the worker: a pinned one, or any of {@code vacancies}.
+   */
+  public boolean acceptsWorker(int workerId, Vacancies vacancies) {
+    JobSpec spec = vacancies.version().getSpec();
     WorkerState worker = proposed.getState().findWorker(workerId);
     return worker != null
         && (destinations == null || !hasOnlyExtraSlots(vacancies) || admitsExtraTask(worker, 0))

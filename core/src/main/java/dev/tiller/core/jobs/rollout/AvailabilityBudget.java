@@ -46,8 +46,7 @@ public final class AvailabilityBudget {
    */
   public static @Nullable AvailabilityBudget compute(
       JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
-    if (!table.refreshSlots(classifier, workLimit)
-        ) {
+    if (!table.refreshSlots(classifier, workLimit)) {
       return null;
     }
     var budget = new AvailabilityBudget(goal, table);

@@ -1,7 +1,5 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.jobs.JobStrategy;
-import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -16,7 +14,6 @@ import dev.tiller.core.state.WorkerState;
 /** Tells which canaries count towards a promotion by a user. */
 public final class CanaryHealth {
   private CanaryHealth() {}
-
 
   /**
    * Returns whether {@code job}, which must be visible, has healthy canaries to promote. The status
@@ -34,7 +31,10 @@ public final class CanaryHealth {
         && (isActive ? slot.getTask().getHealthy() : !slot.getInterruptedUnhealthy());
   }
 
-  /** Returns whether the newest task of {@code slot} is of the current revision, and counts as healthy. */
+  /**
+   * Returns whether the newest task of {@code slot} is of the current revision, and counts as
+   * healthy.
+   */
   public static boolean isHealthyCanary(ClusterState state, JobState job, Slot slot) {
     long revision = slot.hasTask() ? slot.getTask().getRevision() : slot.getLastEnd().getRevision();
     return revision == job.getCurrentVersion().getRevision()

@@ -6,11 +6,17 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.JobState;
 
-/** The only reader of {@code Slot.desired_revision}, and of what versions up to 0.3.0 stored instead. */
+/**
+ * The only reader of {@code Slot.desired_revision}, and of what versions up to 0.3.0 stored
+ * instead.
+ */
 public final class DesiredRevisions {
   private DesiredRevisions() {}
 
-  /** Returns whether {@code slot} runs {@code currentRevision}, which is the job's, or is to start it. */
+  /**
+   * Returns whether {@code slot} runs {@code currentRevision}, which is the job's, or is to start
+   * it.
+   */
   public static boolean desiresCurrentRevision(JobState job, Slot slot, long currentRevision) {
     if (slot.hasTask() && !Slots.isStopping(slot.getTask())) {
       return slot.getTask().getRevision() == currentRevision;

@@ -1,9 +1,8 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.jobs.JobEdit;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.JobEdit;
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
@@ -17,12 +16,12 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.Objects;
@@ -181,7 +180,6 @@ public final class Rollouts {
         && !table.hasAny(SlotFlag.REGULAR.mask | SlotFlag.RETAINED.mask);
   }
 
-
   /** Returns how many failing workers a system job's rollout may pass. */
   private static int getFailureLimit(SlotTable table) {
     return FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR));
@@ -245,7 +243,8 @@ public final class Rollouts {
                 && table.getExtraCount() > 0
                 && table.getCount(SlotFlag.UNAVAILABLE) == 0);
     return healthyCount >= goal.getSpec().getUpdate().getCanary()
-        || (healthyCount == table.getCount(SlotFlag.UPDATE_BEGUN) && (hasAwaited || hasAllUsableSlots));
+        || (healthyCount == table.getCount(SlotFlag.UPDATE_BEGUN)
+            && (hasAwaited || hasAllUsableSlots));
   }
 
   /** Returns vacated slots to the stable version, after a failure or a lowered {@code canary}. */
@@ -259,7 +258,10 @@ public final class Rollouts {
         .streamIndexes(SlotFlag.PENDING_CANARY)
         .limit(Math.min(excessCount, JobEdit.MAX_SLOT_COUNT))
         .mapToObj(index -> Objects.requireNonNull(goal.job().slots().get(index)))
-        .forEach(slot -> write.addPutSlots(slot.toBuilder().setDesiredRevision(goal.stable().getRevision())).addUnreportedSlotIndexes(slot.getIndex()));
+        .forEach(slot ->
+            write
+                .addPutSlots(slot.toBuilder().setDesiredRevision(goal.stable().getRevision()))
+                .addUnreportedSlotIndexes(slot.getIndex()));
     proposed.commitTransaction(write);
     return true;
   }
@@ -337,7 +339,9 @@ public final class Rollouts {
         goal,
         slot.toBuilder()
             .clearFailureCount()
-            .clearWorkerFailureCount().setDesiredRevision(goal.stable().getRevision()).setRestoredRolloutVersion(goal.job().record().getRollout().getVersion()));
+            .clearWorkerFailureCount()
+            .setDesiredRevision(goal.stable().getRevision())
+            .setRestoredRolloutVersion(goal.job().record().getRollout().getVersion()));
     return true;
   }
 
@@ -360,21 +364,26 @@ public final class Rollouts {
       tracked.progressCount = stored.getUpdatedCount();
       tracked.progressTaskId = stored.getTaskId();
     }
-    if (tracked.progressCount < updatedCount || tracked.progressTaskId < taskId) { tracked.progress.reset();
+    if (tracked.progressCount < updatedCount || tracked.progressTaskId < taskId) {
+      tracked.progress.reset();
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
-    if (awaitsWorkers(goal, tracked.table) || awaitsShutdownDelay(tracked.table)
+    if (awaitsWorkers(goal, tracked.table)
+        || awaitsShutdownDelay(tracked.table)
         || awaitsExtraSlots(job, tracked.table)
         || mayExtraTaskHoldCapacity(job, tracked.table)) {
       // The new task cannot start yet. The end of the delay or extra task causes another pass.
-      tracked.progress.reset(); return storeProgress(job, tracked, 0); }
+      tracked.progress.reset();
+      return storeProgress(job, tracked, 0);
+    }
     long limitMillis = getDeadlineMillis(job, tracked, policy);
     long remainingMillis = tracked.progress.getRemainingMillis(proposed.getNowNanos(), limitMillis);
     if (remainingMillis > 0) {
       long stalledMillis = limitMillis - remainingMillis;
       long periodMillis = Math.ceilDiv(limitMillis, CHECKPOINT_COUNT);
-      queue.markDirtyAfter(job.name(), Math.min(remainingMillis, periodMillis - stalledMillis % periodMillis));
+      queue.markDirtyAfter(
+          job.name(), Math.min(remainingMillis, periodMillis - stalledMillis % periodMillis));
       return storeProgress(job, tracked, stalledMillis - stalledMillis % periodMillis);
     }
     // This test is too expensive for every pass.
@@ -423,14 +432,23 @@ public final class Rollouts {
 
   private boolean storeProgress(JobState job, TrackedJob tracked, long stalledMillis) {
     Rollout rollout = job.record().getRollout();
-    if (stalledMillis == rollout.getLastProgress().getStalledMs() || !FeatureLevels.hasLevel4(proposed.getState())) {
+    if (stalledMillis == rollout.getLastProgress().getStalledMs()
+        || !FeatureLevels.hasLevel4(proposed.getState())) {
       return false;
     }
     Rollout.Builder changed = rollout.toBuilder().clearLastProgress();
     if (stalledMillis > 0) {
-      changed.getLastProgressBuilder().setUpdatedCount(tracked.progressCount).setTaskId(tracked.progressTaskId).setStalledMs(stalledMillis);
+      changed
+          .getLastProgressBuilder()
+          .setUpdatedCount(tracked.progressCount)
+          .setTaskId(tracked.progressTaskId)
+          .setStalledMs(stalledMillis);
     }
-    proposed.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(job.record().toBuilder().setRollout(changed)).setRecordUnreported(true));
+    proposed.commitTransaction(
+        JobWrite.newBuilder()
+            .setName(job.name())
+            .setJob(job.record().toBuilder().setRollout(changed))
+            .setRecordUnreported(true));
     return true;
   }
 
@@ -514,7 +532,7 @@ public final class Rollouts {
   /** The pass that follows sets again the timers that the job still needs. */
   private boolean commitRecord(JobState job, TrackedJob tracked, Job.Builder record) {
     tracked.progressVersion = 0;
- record.getRolloutBuilder().clearLastProgress();
+    record.getRolloutBuilder().clearLastProgress();
     queue.cancelTimers(job.name());
     proposed.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(record));
     return true;

@@ -1,6 +1,5 @@
 package dev.tiller.core.placement.reservation;
 
-import dev.tiller.core.placement.WaitingJobs;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Hold;
@@ -9,6 +8,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.WaitingJob;
+import dev.tiller.core.placement.WaitingJobs;
 import dev.tiller.core.placement.WorkerClass;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.HoldQueues;
@@ -36,7 +36,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +76,9 @@ public final class Holds {
   // The jobs that could not reserve a worker because of the limit.
   private final NavigableSet<WaitingJob> contenders =
       new TreeSet<>(
-          Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name).thenComparingLong(job -> job.id));
+          Comparator.<WaitingJob>comparingLong(job -> job.rank)
+              .thenComparing(job -> job.name)
+              .thenComparingLong(job -> job.id));
   // Until when each worker whose reservation has expired is left to the other jobs.
   private final Int2LongMap suspensionEndsByWorker = new Int2LongOpenHashMap();
   // When a service last left each worker that is or was reserved.
@@ -259,14 +260,15 @@ public final class Holds {
   }
 
   /** Ends the worker's holds that have served their purpose. */
- public void checkHolds(WorkerState worker, WaitingJobs waitingJobs) {
+  public void checkHolds(WorkerState worker, WaitingJobs waitingJobs) {
     for (Hold queued : worker.worker().getQueuedHoldsList()) {
       if (findHolder(worker, queued, waitingJobs) == null) {
         removeHold(worker.id(), queued.getJobName());
       }
     }
     Hold hold = worker.worker().getHold();
-    WaitingJob job = findHolder(worker, hold, waitingJobs); if (job == null) {
+    WaitingJob job = findHolder(worker, hold, waitingJobs);
+    if (job == null) {
       removeHold(worker.id(), hold.getJobName());
       return;
     }
@@ -302,7 +304,10 @@ public final class Holds {
 
   /** A hold serves any request of its job. Returns null if it serves none. */
   private @Nullable WaitingJob findHolder(WorkerState worker, Hold hold, WaitingJobs waitingJobs) {
-    return waitingJobs.listJobs(hold.getJobName()).stream().filter(job -> !isObsolete(worker, hold, job)).findFirst().orElse(null);
+    return waitingJobs.listJobs(hold.getJobName()).stream()
+        .filter(job -> !isObsolete(worker, hold, job))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean isObsolete(WorkerState worker, Hold hold, WaitingJob job) {

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Gives waiting jobs to planners, now or later. It makes every change of a {@link SearchState}. */
 public final class Searches {
   private static final Comparator<WaitingJob> DUE_ORDER =
-      Comparator.comparingLong(Searches::getDueNanos).thenComparing(job -> job.name).thenComparingLong(job -> job.id);
+      Comparator.comparingLong(Searches::getDueNanos)
+          .thenComparing(job -> job.name)
+          .thenComparingLong(job -> job.id);
 
   private final ProposedState proposed;
   private final EvaluationDispatcher dispatcher;

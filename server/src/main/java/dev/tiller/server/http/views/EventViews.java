@@ -159,7 +159,8 @@ public final class EventViews {
   private void addJobWrite(JobWrite write) {
     if (write.getDeleteJob() && !write.getDeletionUnreported()) {
       addEvent("job.deleted", write.getName(), null, null, "its records are deleted");
-    } else if (write.hasJob() && !write.getRecordUnreported()) { addJob(write);
+    } else if (write.hasJob() && !write.getRecordUnreported()) {
+      addJob(write);
     }
     Set<Integer> endedSlotIndexes = new HashSet<>();
     for (EndedTask ended : write.getEndedTasksList()) {

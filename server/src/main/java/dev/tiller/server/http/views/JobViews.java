@@ -16,7 +16,6 @@ import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.jobs.WaitReasons;
-
 import dev.tiller.core.jobs.rollout.CrashLoops;
 import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.Constraint;
@@ -233,7 +232,10 @@ public final class JobViews {
     }
     Rollout rollout = job.record().getRollout();
     Rollout.Status status = rollout.getStatus();
-    String waitReason = hasOutdatedTask && status == Rollout.Status.RUNNING ? WaitReasons.explainRollout(state, job) : null;
+    String waitReason =
+        hasOutdatedTask && status == Rollout.Status.RUNNING
+            ? WaitReasons.explainRollout(state, job)
+            : null;
     return new RolloutProgress(
         RolloutStatus.valueOf(status.name()),
         rollout.getVersion(),
