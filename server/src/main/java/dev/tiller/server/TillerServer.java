@@ -138,8 +138,9 @@ public final class TillerServer implements AutoCloseable {
           component,
           new ComponentThread(name, (_, error) -> handleFailure(name + " thread", error)));
     }
+    // The shards' pushes must not keep their loops from reading renewals.
     var workerTransport =
-        new Transport("worker", IoThreads.getThreadCount(), hooks.getLinkFilter());
+        new Transport("worker", IoThreads.getThreadCount(), hooks.getLinkFilter(), TICK_INTERVAL);
     var environment = new Environment(workerTransport);
     Member self = config.getSelf();
     node = new ServerNode(self.getId(), environment, new SecureRandom().nextLong());

@@ -26,6 +26,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,8 +57,8 @@ public final class Transport implements AutoCloseable {
   /** Without it, retransmission backoff keeps a connection silent long after a partition ends. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
 
-  /** A loop whose tasks keep arriving polls its sockets this often. Netty's default is 1 s. */
-  private static final int TASK_QUANTUM_MILLIS = 10;
+  /** Netty's own. With less, a loop that its input saturates would also starve its timers. */
+  private static final Duration DEFAULT_TASK_QUANTUM = Duration.ofSeconds(1);
 
   private final EventLoopGroup dataLoops;
   private final List<EventLoop> dataLoopsByIndex = new ArrayList<>();
@@ -77,8 +78,13 @@ public final class Transport implements AutoCloseable {
    * handshakes. Their daemon threads start on first use.
    */
   public Transport(String name, int threadCount, LinkFilter linkFilter) {
-    this.dataLoops = createLoops(name + "-io", threadCount);
-    this.handshakeLoops = createLoops(name + "-handshake", threadCount);
+    this(name, threadCount, linkFilter, DEFAULT_TASK_QUANTUM);
+  }
+
+  /** A data loop whose tasks keep arriving polls its sockets after each {@code taskQuantum}. */
+  public Transport(String name, int threadCount, LinkFilter linkFilter, Duration taskQuantum) {
+    this.dataLoops = createLoops(name + "-io", threadCount, taskQuantum);
+    this.handshakeLoops = createLoops(name + "-handshake", threadCount, DEFAULT_TASK_QUANTUM);
     this.linkFilter = linkFilter;
     dataLoops.forEach(loop -> dataLoopsByIndex.add((EventLoop) loop));
   }
@@ -259,7 +265,7 @@ public final class Transport implements AutoCloseable {
     }
   }
 
-  private static EventLoopGroup createLoops(String name, int threadCount) {
+  private static EventLoopGroup createLoops(String name, int threadCount, Duration taskQuantum) {
     return new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory()) {
       @Override
@@ -271,7 +277,7 @@ public final class Transport implements AutoCloseable {
             factory,
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+            taskQuantum.toMillis());
       }
     };
   }
