@@ -55,6 +55,8 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
   private final Executor consensusExecutor;
   private final Consumer<String> onFailure;
   private final Map<LogThread, ComponentThread> threads = new EnumMap<>(LogThread.class);
+  private final ComponentThread decoderThread =
+      new ComponentThread("peer-decoder", (_, error) -> reportFailure("peer-decoder", error));
   private final RaftLog log;
 
   /** {@code onFailure} gets the reason why the server must exit. */
@@ -69,7 +71,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     this.applyExecutor = applyExecutor;
     this.onFailure = onFailure;
     this.frameCounter = frameCounter;
-    mesh = new PeerMesh(options.self(), tls, linkFilter, frameCounter);
+    mesh = new PeerMesh(options.self(), tls, linkFilter, frameCounter, decoderThread);
     Executor eventLoop = mesh.getExecutor();
     consensusExecutor = task -> eventLoop.execute(() -> runGuarded(task));
     for (LogThread thread :
@@ -92,6 +94,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
   /** Opens the files and binds {@code address}. Recovery and replay continue in the background. */
   public void start(InetSocketAddress address, MessageReceiver receiver) throws IOException {
     threads.values().forEach(ComponentThread::start);
+    decoderThread.start();
     log.start();
     mesh.start(
         address,
@@ -145,6 +148,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     mesh.close();
     stopped.completeOnTimeout(null, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     threads.values().forEach(ComponentThread::stop);
+    decoderThread.stop();
   }
 
   @Override

@@ -79,17 +79,20 @@ public final class PeerMesh implements AutoCloseable {
   private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
   private final FrameCounter frameCounter;
+  private final CommandDecoder commandDecoder;
   private final Set<Identity> reportedOldPeers = new HashSet<>();
 
   private boolean isMemoryRestored;
   private @Nullable Receiver receiver;
 
-  public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter, FrameCounter frameCounter) {
+  /** {@code decoder} is the serial executor of a {@link CommandDecoder}. */
+  public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter, FrameCounter frameCounter, Executor decoder) {
     this.frameCounter = frameCounter;
     this.self = self;
     this.tls = tls;
     transport = new Transport("peer", 1, linkFilter);
     eventLoop = transport.selectEventLoop();
+    commandDecoder = new CommandDecoder(decoder, getExecutor());
   }
 
   /** Binds {@code address}, and runs {@code tick} on the event loop at the tick interval. */
@@ -107,6 +110,7 @@ public final class PeerMesh implements AutoCloseable {
         () -> {
           long nowNanos = System.nanoTime();
           links.values().removeIf(link -> !link.handleTimers(nowNanos));
+          commandDecoder.handleTick();
           tick.run();
         },
         Duration.ofNanos(Timeouts.TICK_NANOS),
@@ -346,7 +350,22 @@ public final class PeerMesh implements AutoCloseable {
     @Override
     public void onFrame(ByteBuffer bytes) throws IOException {
       heardNanos = System.nanoTime();
-      PeerFrame frame = PeerFrame.parseFrom(bytes);
+      if (link == null
+          || !commandDecoder.tryDecodeLater(
+              bytes,
+              this::handleDecodedFrame,
+              error -> connection.closeOnLimit("a frame is malformed: " + error.getMessage()))) {
+        handleFrame(PeerFrame.parseFrom(bytes));
+      }
+    }
+
+    private void handleDecodedFrame(PeerFrame frame) {
+      if (connection.isOpen()) {
+        handleFrame(frame);
+      }
+    }
+
+    private void handleFrame(PeerFrame frame) {
       if (refusal != null) {
         return;
       } else if (peer == null) {

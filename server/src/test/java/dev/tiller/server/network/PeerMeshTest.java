@@ -64,7 +64,7 @@ class PeerMeshTest {
       var tls =
           new TlsContext(
               authority.issueCredentials(new Identity.Server(member.getId()), List.of()));
-      mesh = new PeerMesh(peer, tls, LinkFilter.NONE, FrameCounter.createInHeap());
+      mesh = new PeerMesh(peer, tls, LinkFilter.NONE, FrameCounter.createInHeap(), Runnable::run);
       nodes.add(this);
       mesh.start(new InetSocketAddress(member.getHost(), member.getPeerPort()), this, () -> {});
     }
