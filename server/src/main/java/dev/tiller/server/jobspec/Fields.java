@@ -3,7 +3,7 @@ package dev.tiller.server.jobspec;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
-import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
 import dev.tiller.client.json.InvalidFieldException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,23 +62,30 @@ public final class Fields {
 
   /** Checks that {@code value} can be stored as UTF-8 and passed to a process unchanged. */
   public static String parseText(String field, @Nullable String value, int maxBytes) {
+    var _ = encodeText(field, value, maxBytes);
+    return requirePresent(field, value);
+  }
+
+  /**
+   * Like {@link #parseText}, and returns the UTF-8 bytes. A message measures and encodes a string
+   * character by character each time that it is serialized, but only copies bytes.
+   */
+  static ByteString encodeText(String field, @Nullable String value, int maxBytes) {
     if (value == null) {
       throw new InvalidFieldException(field, "has no value; write \"\" for an empty string");
     }
-    int byteCount;
-    try {
-      byteCount = Utf8.encodedLength(value);
-    } catch (IllegalArgumentException _) {
+    ByteString bytes = ByteString.copyFromUtf8(value);
+    if (!bytes.toStringUtf8().equals(value)) {
       throw new InvalidFieldException(field, "contains an unpaired surrogate");
     }
-    if (byteCount > maxBytes) {
+    if (bytes.size() > maxBytes) {
       throw new InvalidFieldException(
-          field, "has %d bytes; the limit is %d".formatted(byteCount, maxBytes));
+          field, "has %d bytes; the limit is %d".formatted(bytes.size(), maxBytes));
     }
     if (value.indexOf('\0') >= 0) {
       throw new InvalidFieldException(field, "contains a NUL character");
     }
-    return value;
+    return bytes;
   }
 
   public static void requireSize(String field, int size, int maxSize) {

@@ -54,8 +54,8 @@ final class InputParser {
     if (file.template() == null) {
       Fields.requireAbsent(field + ".on_change", file.onChange(), "requires a template");
       return InlineFile.newBuilder()
-          .setContent(
-              Fields.parseText(field + ".content", file.content(), JobSpecParser.MAX_SPEC_BYTES));
+          .setContentBytes(
+              Fields.encodeText(field + ".content", file.content(), JobSpecParser.MAX_SPEC_BYTES));
     }
     Fields.requireAbsent(field + ".content", file.content(), "cannot be combined with a template");
     String text =

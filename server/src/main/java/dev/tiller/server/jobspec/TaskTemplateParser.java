@@ -87,7 +87,7 @@ public final class TaskTemplateParser {
           variables.add(
               Variable.newBuilder()
                   .setName(parseVariableName(path, name))
-                  .setValue(Fields.parseText(path, value, MAX_ARGUMENT_BYTES))
+                  .setValueBytes(Fields.encodeText(path, value, MAX_ARGUMENT_BYTES))
                   .build());
         });
     return variables;

@@ -3,6 +3,7 @@ package dev.tiller.server.http.endpoints;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.AuxiliaryCommand;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a submitted job definition into its command. */
 final class JobSubmissions {
+  private static final ByteString PLACEHOLDER = ByteString.copyFromUtf8(Visibility.PLACEHOLDER);
+
   private JobSubmissions() {}
 
   /**
@@ -86,16 +89,16 @@ final class JobSubmissions {
               .formatted(Units.formatDuration(exchange.getMaxLeaseMillis())));
     }
     for (Variable variable : spec.getTask().getEnvList()) {
-      checkNotRedacted("env." + variable.getName(), variable.getValue());
+      checkNotRedacted("env." + variable.getName(), variable.getValueBytes());
     }
     for (AuxiliaryCommand command :
         Iterables.concat(spec.getTask().getInitCommandsList(), spec.getTask().getSidecarsList())) {
       for (Variable variable : command.getEnvList()) {
-        checkNotRedacted(command.getName() + ".env." + variable.getName(), variable.getValue());
+        checkNotRedacted(command.getName() + ".env." + variable.getName(), variable.getValueBytes());
       }
     }
     for (int index = 0; index < spec.getTask().getFilesCount(); index++) {
-      checkNotRedacted("files[" + index + "].content", spec.getTask().getFiles(index).getContent());
+      checkNotRedacted("files[" + index + "].content", spec.getTask().getFiles(index).getContentBytes());
     }
     String namespace =
         job.namespace() == null
@@ -111,8 +114,9 @@ final class JobSubmissions {
     return PutJob.newBuilder().setSpec(qualified).setKeepCount(job.count() == null);
   }
 
-  private static void checkNotRedacted(String field, String value) {
-    if (value.equals(Visibility.PLACEHOLDER)) {
+  /** Takes bytes, because a message that is asked for the string keeps that instead. */
+  private static void checkNotRedacted(String field, ByteString value) {
+    if (value.equals(PLACEHOLDER)) {
       throw new InvalidFieldException(
           field, "is the placeholder that a read token sees; read the job with a deploy token");
     }

@@ -10,6 +10,7 @@ import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.writes.ServerClock;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
@@ -35,6 +36,8 @@ final class Responder {
   /** No 429 is sent sooner after its request, so a client that retries at once cannot spin. */
   private static final long MIN_REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private static final int MAX_MERGED_FLUSH_COUNT = 64;
+
   private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final UnsentResponses unsentResponses;
@@ -50,6 +53,17 @@ final class Responder {
 
   static ScheduledExecutorService getEventLoop(HttpServerRequest request) {
     return ((HttpServerConnection) request.connection()).channelHandlerContext().executor();
+  }
+
+  /** Lets the responses of an HTTP/2 connection that end together share a system call. */
+  static void mergeFlushes(HttpServerRequest request) {
+    ChannelHandlerContext codec =
+        ((HttpServerConnection) request.connection()).channelHandlerContext();
+    if (codec.pipeline().get(FlushConsolidationHandler.class) == null) {
+      codec
+          .pipeline()
+          .addBefore(codec.name(), null, new FlushConsolidationHandler(MAX_MERGED_FLUSH_COUNT, true));
+    }
   }
 
   boolean isHead() {

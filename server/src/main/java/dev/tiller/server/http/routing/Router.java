@@ -105,6 +105,7 @@ public final class Router implements Handler<HttpServerRequest> {
     var call = new Call(request);
     call.runStep(call::selectRoute);
     if (request.version() == HttpVersion.HTTP_2) {
+      Responder.mergeFlushes(request);
       call.shutDownStaleConnection();
     }
   }

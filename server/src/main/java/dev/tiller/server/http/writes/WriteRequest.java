@@ -2,7 +2,7 @@ package dev.tiller.server.http.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hasher;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.tiller.client.ApiHeaders;
@@ -22,11 +22,15 @@ import dev.tiller.server.jobspec.Fields;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.nio.ByteBuffer;
+import java.security.InvalidKeyException;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
@@ -41,6 +45,11 @@ public final class WriteRequest {
   /** A repeat may differ in white space and in the order of its fields. */
   private static final ObjectWriter CANONICAL_WRITER =
       ApiJson.MAPPER.writer().with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+
+  /** Finding the provider takes longer than hashing a request. */
+  private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(WriteRequest::createMac);
 
   private final Caller caller;
   private final @Nullable String idempotencyKey;
@@ -158,12 +167,28 @@ public final class WriteRequest {
    */
   private long getRequestHash() {
     if (requestHash == null && idempotencyKey != null) {
-      Hasher hasher = Hashing.hmacSha256(caller.secret().getBytes(UTF_8)).newHasher();
-      requestHash =
-          hasher.putBytes(CANONICAL_WRITER.writeValueAsBytes(hashedParts)).hash().asLong();
+      requestHash = computeHmac(CANONICAL_WRITER.writeValueAsBytes(hashedParts));
     }
     hashedParts.clear();
     return requestHash == null ? 0 : requestHash;
+  }
+
+  private long computeHmac(byte[] bytes) {
+    Mac mac = MACS.get();
+    try {
+      mac.init(new SecretKeySpec(caller.secret().getBytes(UTF_8), MAC_ALGORITHM));
+    } catch (InvalidKeyException e) {
+      throw new IllegalStateException(MAC_ALGORITHM + " refused the token as a key", e);
+    }
+    return HashCode.fromBytes(mac.doFinal(bytes)).asLong();
+  }
+
+  private static Mac createMac() {
+    try {
+      return Mac.getInstance(MAC_ALGORITHM);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks " + MAC_ALGORITHM, e);
+    }
   }
 
   /** Includes the token, so that one caller can neither replay nor block another's request. */
