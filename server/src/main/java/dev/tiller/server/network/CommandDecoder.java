@@ -38,8 +38,8 @@ final class CommandDecoder {
   }
 
   /**
-   * Returns false if the caller must parse {@code bytes}. Otherwise one of the callbacks runs later,
-   * on the event loop.
+   * Returns false if the caller must parse {@code bytes}. Otherwise one of the callbacks runs
+   * later, on the event loop.
    */
   boolean tryDecodeLater(
       ByteBuffer bytes, Consumer<PeerFrame> onDecoded, Consumer<IOException> onMalformed)
@@ -49,7 +49,9 @@ final class CommandDecoder {
       return false;
     }
     tickBytes += byteCount;
-    if (pendingBytes == 0 ? tickBytes <= MAX_INLINE_BYTES_PER_TICK : pendingBytes >= MAX_PENDING_BYTES) {
+    if (pendingBytes == 0
+        ? tickBytes <= MAX_INLINE_BYTES_PER_TICK
+        : pendingBytes >= MAX_PENDING_BYTES) {
       return false;
     }
     byte[] copy = new byte[byteCount];

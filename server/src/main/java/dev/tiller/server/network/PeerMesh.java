@@ -86,7 +86,12 @@ public final class PeerMesh implements AutoCloseable {
   private @Nullable Receiver receiver;
 
   /** {@code decoder} is the serial executor of a {@link CommandDecoder}. */
-  public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter, FrameCounter frameCounter, Executor decoder) {
+  public PeerMesh(
+      Peer self,
+      TlsContext tls,
+      LinkFilter linkFilter,
+      FrameCounter frameCounter,
+      Executor decoder) {
     this.frameCounter = frameCounter;
     this.self = self;
     this.tls = tls;

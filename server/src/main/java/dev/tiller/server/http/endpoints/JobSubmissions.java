@@ -94,11 +94,13 @@ final class JobSubmissions {
     for (AuxiliaryCommand command :
         Iterables.concat(spec.getTask().getInitCommandsList(), spec.getTask().getSidecarsList())) {
       for (Variable variable : command.getEnvList()) {
-        checkNotRedacted(command.getName() + ".env." + variable.getName(), variable.getValueBytes());
+        checkNotRedacted(
+            command.getName() + ".env." + variable.getName(), variable.getValueBytes());
       }
     }
     for (int index = 0; index < spec.getTask().getFilesCount(); index++) {
-      checkNotRedacted("files[" + index + "].content", spec.getTask().getFiles(index).getContentBytes());
+      checkNotRedacted(
+          "files[" + index + "].content", spec.getTask().getFiles(index).getContentBytes());
     }
     String namespace =
         job.namespace() == null

@@ -62,7 +62,8 @@ final class Responder {
     if (codec.pipeline().get(FlushConsolidationHandler.class) == null) {
       codec
           .pipeline()
-          .addBefore(codec.name(), null, new FlushConsolidationHandler(MAX_MERGED_FLUSH_COUNT, true));
+          .addBefore(
+              codec.name(), null, new FlushConsolidationHandler(MAX_MERGED_FLUSH_COUNT, true));
     }
   }
 
