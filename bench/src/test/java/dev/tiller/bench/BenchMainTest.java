@@ -113,14 +113,15 @@ class BenchMainTest {
     List<JsonNode> records =
         Files.readAllLines(getRecordsFile()).stream().map(TraceJson.MAPPER::readTree).toList();
     JsonNode slowSync = records.getLast();
-    long marginUs = 900_000;
+    long syncUs = 800_000;
     assertThat(records)
         .filteredOn(record ->
             record.has("version")
-                && record.get("send_us").asLong() > slowSync.get("start_us").asLong() + marginUs / 2
-                && record.get("send_us").asLong() < slowSync.get("end_us").asLong() - marginUs)
+                && record.get("send_us").asLong() > slowSync.get("effective_us").asLong()
+                && record.get("send_us").asLong() < slowSync.get("end_us").asLong() - syncUs)
+        .as("the changes that were sent while syncs were slow")
         .allMatch(
-            change -> change.get("ack_us").asLong() - change.get("send_us").asLong() >= 800_000);
+            change -> change.get("ack_us").asLong() - change.get("send_us").asLong() >= syncUs);
   }
 
   @Test

@@ -30,8 +30,8 @@ public final class FleetService implements ControlServer.Handler {
   /** A saturated thread delays the grants of all its workers, as no real worker would. */
   private static final int WORKERS_PER_THREAD = 500;
 
-  /** The tasks of a realistic change take the workers up to 1 ms of CPU time. */
-  private static final int REQUESTS_PER_SECOND_PER_THREAD = 300;
+  /** The tasks of a realistic change take the workers up to 1.8 ms of CPU time. */
+  private static final int REQUESTS_PER_SECOND_PER_THREAD = 700;
 
   private record Session(SimulatedFleet fleet, EventBuffer events, int serverCount) {}
 
@@ -89,16 +89,23 @@ public final class FleetService implements ControlServer.Handler {
                 .toList(),
             name -> authority.issueCredentials(new Identity.Worker(name), List.of()),
             events,
-            Math.clamp(
-                Math.max(
-                    reset.getWorkerCount() / WORKERS_PER_THREAD,
-                    reset.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_THREAD),
-                1,
-                Runtime.getRuntime().availableProcessors()),
+            countThreads(reset),
             reset.getUseStandby());
     var fleet = new SimulatedFleet(options);
     events.attachFleet(fleet);
     session = new Session(fleet, events, reset.getServersCount());
+  }
+
+  /**
+   * More threads batch less, so those for the rate take at most half of the cores. See
+   * journal/benchmark-overhead.md.
+   */
+  private static int countThreads(ResetFleet reset) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int countForRate =
+        Math.min(reset.getRequestsPerSecond() / REQUESTS_PER_SECOND_PER_THREAD, coreCount / 2);
+    return Math.clamp(
+        Math.max(reset.getWorkerCount() / WORKERS_PER_THREAD, countForRate), 1, coreCount);
   }
 
   private static void setFault(SimulatedFleet fleet, SetFault fault) {

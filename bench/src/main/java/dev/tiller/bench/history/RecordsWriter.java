@@ -69,6 +69,7 @@ public final class RecordsWriter {
       json.writeNumberProperty("server", fault.serverId);
     }
     writeTime("start_us", fault.startUs);
+    writeTime("effective_us", fault.effectiveUs);
     writeTime("end_us", fault.endUs);
     writeTime("recovered_us", fault.recoveredUs);
     endRecord();

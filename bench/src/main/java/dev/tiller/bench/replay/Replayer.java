@@ -32,9 +32,9 @@ final class Replayer implements AutoCloseable {
   private static final int DEFAULT_MAX_IN_FLIGHT = 4_096;
 
   /** A client has one thread, and a realistic job takes it about 200 µs. */
-  private static final int REQUESTS_PER_SECOND_PER_CLIENT = 3_000;
+  private static final int REQUESTS_PER_SECOND_PER_CLIENT = 4_000;
 
-  private static final int MAX_CLIENT_COUNT = 8;
+  private static final int MAX_CLIENT_COUNT = 6;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
 

@@ -93,7 +93,7 @@ public final class Report {
     addTaskCounts(result);
     addRequestFigures(result);
     new FaultFigures(history, jobs, checks.blockedSlots()).addFigures(result, starts.latencies);
-    SiteLossFigures.addFigures(result, history, starts.samplesWithFaulted);
+    SiteLossFigures.addFigures(result, history, starts.samplesWithFaulted, checks.blockedSlots());
     addExternalFaults(result);
     result.put("elections", measurements.electionCount);
     long transferCount =

@@ -1,5 +1,6 @@
 package dev.tiller.bench.report;
 
+import dev.tiller.bench.check.BlockedSlots;
 import static dev.tiller.bench.report.Figures.putSummary;
 
 import com.google.common.collect.HashMultimap;
@@ -22,16 +23,16 @@ final class SiteLossFigures {
 
   private SiteLossFigures() {}
 
-  static void addFigures(ObjectNode result, History history, List<SlowestStarts.Sample> samples) {
+  static void addFigures(ObjectNode result, History history, List<SlowestStarts.Sample> samples, BlockedSlots blockedSlots) {
     history.faults.stream()
         .filter(fault -> fault.event.phase() == TraceEvent.Phase.MEASURE)
         .filter(fault -> !fault.workers.isEmpty() && fault.event.kind().disablesNode())
         .findFirst()
-        .ifPresent(loss -> addFigures(result.putObject("site_loss"), history, samples, loss));
+        .ifPresent(loss -> addFigures(result.putObject("site_loss"), history, samples, loss, blockedSlots));
   }
 
   private static void addFigures(
-      ObjectNode result, History history, List<SlowestStarts.Sample> samples, FaultRecord loss) {
+      ObjectNode result, History history, List<SlowestStarts.Sample> samples, FaultRecord loss, BlockedSlots blockedSlots) {
     SetMultimap<String, Integer> lostSlots = HashMultimap.create();
     history.jobs.values().stream()
         .flatMap(job -> job.tasks.stream())
@@ -41,12 +42,15 @@ final class SiteLossFigures {
     var earlier = new Latencies();
     var later = new Latencies();
     var leaseBound = new Latencies();
+    var slowestLater = new SlowestStarts(history);
     for (SlowestStarts.Sample sample : samples) {
       Expectation expectation = sample.expectation();
       Latencies group = expectation.scheduledUs < loss.startUs + DETECTION_US ? earlier : later;
       if (sample.endUs() > loss.startUs
           && mayAwaitLease(expectation, loss, lostSlots.get(expectation.job.id()))) {
         group = leaseBound;
+      } else if (group.equals(later)) {
+        slowestLater.addSample(sample);
       }
       group.addSample(history.measureStartUs, expectation.scheduledUs, sample.endUs());
     }
@@ -54,6 +58,7 @@ final class SiteLossFigures {
     putSummary(result, "earlier_start_ms", earlier.createSummary());
     putSummary(result, "later_start_ms", later.createSummary());
     putSummary(result, "lease_bound_start_ms", leaseBound.createSummary());
+    result.putArray("slowest_later_starts").addAll(slowestLater.describeSamples(blockedSlots));
   }
 
   /**

@@ -16,7 +16,7 @@ final class ThreadFigures {
   private static final int BUSIEST_THREAD_COUNT = 8;
 
   /** The numbers by which the names of a pool's threads differ. */
-  private static final Pattern NUMBER_SUFFIX = Pattern.compile("[-#\\s\\d]+$");
+  private static final Pattern THREAD_NUMBERS = Pattern.compile("[-# ]\\d+|-$");
 
   private ThreadFigures() {}
 
@@ -46,7 +46,7 @@ final class ThreadFigures {
                 ThreadUsage::process,
                 TreeMap::new,
                 groupingBy(
-                    usage -> NUMBER_SUFFIX.matcher(usage.thread()).replaceFirst(""),
+                    usage -> THREAD_NUMBERS.matcher(usage.thread()).replaceAll(""),
                     summingLong(ThreadUsage::cpuMillis))))
         .forEach((process, pools) -> addPools(costs.putObject(process), pools, changeCount));
   }

@@ -35,6 +35,7 @@ class FaultScenarioFiguresTest {
     assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(4_000);
     assertThat(result.at("/site_loss/earlier_start_ms/max").asDouble()).isEqualTo(4_000);
     assertThat(result.at("/site_loss/later_start_ms/max").asDouble()).isEqualTo(39_100);
+    assertThat(result.at("/site_loss/slowest_later_starts").findValuesAsString("job")).containsExactly("later");
     assertThat(result.at("/targets_met/site_loss.later_start_ms.max <= 1000")).hasToString("false");
   }
 
@@ -106,13 +107,13 @@ class FaultScenarioFiguresTest {
     measurements.loadUs = 100_000;
     measurements.threadUsages =
         List.of(
-            new ThreadUsage("server-1", "worker-io-3-1", 30),
-            new ThreadUsage("server-1", "worker-io-3-2", 40),
+            new ThreadUsage("server-1", "fleet-0-io-3-1", 30),
+            new ThreadUsage("server-1", "fleet-1-io-4-1", 40),
             new ThreadUsage("server-1", "replica", 50));
 
     JsonNode result = buildResult("mixed-wave");
     assertThat(result.at("/cpu_us_per_change/server-1"))
-        .hasToString("{\"total\":60000,\"worker-io\":35000,\"replica\":25000}");
+        .hasToString("{\"total\":60000,\"fleet-io\":35000,\"replica\":25000}");
     assertThat(result.at("/busiest_threads/0"))
         .hasToString("{\"process\":\"server-1\",\"thread\":\"replica\",\"percent\":50}");
   }
