@@ -1,10 +1,10 @@
 package dev.tiller.bench.report;
 
-import dev.tiller.bench.check.BlockedSlots;
 import static dev.tiller.bench.report.Figures.putSummary;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.tiller.bench.check.BlockedSlots;
 import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
@@ -23,16 +23,25 @@ final class SiteLossFigures {
 
   private SiteLossFigures() {}
 
-  static void addFigures(ObjectNode result, History history, List<SlowestStarts.Sample> samples, BlockedSlots blockedSlots) {
+  static void addFigures(
+      ObjectNode result,
+      History history,
+      List<SlowestStarts.Sample> samples,
+      BlockedSlots blockedSlots) {
     history.faults.stream()
         .filter(fault -> fault.event.phase() == TraceEvent.Phase.MEASURE)
         .filter(fault -> !fault.workers.isEmpty() && fault.event.kind().disablesNode())
         .findFirst()
-        .ifPresent(loss -> addFigures(result.putObject("site_loss"), history, samples, loss, blockedSlots));
+        .ifPresent(loss ->
+            addFigures(result.putObject("site_loss"), history, samples, loss, blockedSlots));
   }
 
   private static void addFigures(
-      ObjectNode result, History history, List<SlowestStarts.Sample> samples, FaultRecord loss, BlockedSlots blockedSlots) {
+      ObjectNode result,
+      History history,
+      List<SlowestStarts.Sample> samples,
+      FaultRecord loss,
+      BlockedSlots blockedSlots) {
     SetMultimap<String, Integer> lostSlots = HashMultimap.create();
     history.jobs.values().stream()
         .flatMap(job -> job.tasks.stream())

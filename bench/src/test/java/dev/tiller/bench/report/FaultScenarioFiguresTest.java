@@ -35,7 +35,8 @@ class FaultScenarioFiguresTest {
     assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(4_000);
     assertThat(result.at("/site_loss/earlier_start_ms/max").asDouble()).isEqualTo(4_000);
     assertThat(result.at("/site_loss/later_start_ms/max").asDouble()).isEqualTo(39_100);
-    assertThat(result.at("/site_loss/slowest_later_starts").findValuesAsString("job")).containsExactly("later");
+    assertThat(result.at("/site_loss/slowest_later_starts").findValuesAsString("job"))
+        .containsExactly("later");
     assertThat(result.at("/targets_met/site_loss.later_start_ms.max <= 1000")).hasToString("false");
   }
 
