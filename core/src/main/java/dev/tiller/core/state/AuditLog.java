@@ -1,5 +1,7 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.state.collections.StringMap;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.tiller.core.model.AuditChunk;
@@ -31,7 +33,7 @@ import java.util.zip.InflaterInputStream;
  */
 public record AuditLog(
     IList<AuditChunk> chunks,
-    IMap<String, Ownership> ownerships,
+    StringMap<Ownership> ownerships,
     long chunkBytes,
     long chunkDigest,
     IList<AuditRecord> openRecords,
@@ -42,7 +44,7 @@ public record AuditLog(
     private static final Ownership NONE = new Ownership("", 0, new SortedSet<>());
   }
 
-  static final AuditLog EMPTY = new AuditLog(List.empty(), Map.empty(), 0, 0, List.empty(), 0, 0);
+  static final AuditLog EMPTY = new AuditLog(List.empty(), StringMap.createEmpty(), 0, 0, List.empty(), 0, 0);
 
   /** Of the chunks from before feature level 3. No namespace has this name. */
   private static final String UNKNOWN_OWNER = "?";
@@ -57,11 +59,11 @@ public record AuditLog(
   /** Returns the owner that is charged the most. The log must have a chunk. */
   public Ownership findLargestOwnership() {
     return Collections.max(
-        ownerships.values().toList(), Comparator.comparingLong(Ownership::byteCount));
+        ImmutableList.copyOf(ownerships.getValues()), Comparator.comparingLong(Ownership::byteCount));
   }
 
   public long getOwnedBytes(String namespace) {
-    return ownerships.get(namespace, Ownership.NONE).byteCount();
+    return ownerships.getOrDefault(namespace, Ownership.NONE).byteCount();
   }
 
   public AuditChunk getChunk(long firstNumber) {
@@ -150,7 +152,7 @@ public record AuditLog(
   /** Returns the log with {@code newChunks}, and with {@code chunk} counted {@code sign} times. */
   private AuditLog countChunk(IList<AuditChunk> newChunks, AuditChunk chunk, int sign) {
     String owner = chunk.hasOwner() ? chunk.getOwner() : UNKNOWN_OWNER;
-    Ownership old = ownerships.get(owner, Ownership.NONE);
+    Ownership old = ownerships.getOrDefault(owner, Ownership.NONE);
     long addedBytes = sign * (long) chunk.getData().size();
     var ownership =
         new Ownership(
@@ -161,9 +163,7 @@ public record AuditLog(
                 : old.firstNumbers().remove(chunk.getFirstNumber()));
     return new AuditLog(
         newChunks,
-        ownership.firstNumbers().size() == 0
-            ? ownerships.remove(owner)
-            : ownerships.put(owner, ownership),
+        ownerships.with(owner, ownership.firstNumbers().size() == 0 ? null : ownership),
         chunkBytes + addedBytes,
         chunkDigest + sign * hashRecord(chunk),
         openRecords,

@@ -63,9 +63,9 @@ public final class ClusterState {
   public IntTrie<WorkerState> workers = IntTrie.empty();
   // Replaced whenever workers changes, except in the tasks of a worker that is not draining.
   private Object workerRecordsVersion = new Object();
-  public IMap<String, Integer> workerIdsByName = Map.empty();
+  public StringMap<Integer> workerIdsByName = StringMap.createEmpty();
   public IntTrie<Long> renewalSequences = IntTrie.empty();
-  public IMap<String, Token> tokens = Map.empty();
+  public StringMap<Token> tokens = StringMap.createEmpty();
   public NamespaceTable namespaces = NamespaceTable.EMPTY;
   public AuditLog auditLog = AuditLog.EMPTY;
   public SecretStore secrets = SecretStore.EMPTY;
@@ -240,7 +240,7 @@ public final class ClusterState {
   }
 
   public @Nullable WorkerState findWorker(String name) {
-    Integer workerId = workerIdsByName.get(name, null);
+    Integer workerId = workerIdsByName.get(name);
     return workerId == null ? null : workers.get(workerId);
   }
 
@@ -294,12 +294,12 @@ public final class ClusterState {
 
   /** Returns the record before {@link NamespaceRemovals}, so it must not authorize a request. */
   public @Nullable Token findStoredToken(String hash) {
-    return tokens.get(hash, null);
+    return tokens.get(hash);
   }
 
   /** Returns every record that {@link #findStoredToken} finds. */
   public Iterable<Token> getStoredTokens() {
-    return () -> iterateValues(tokens);
+    return tokens.getValues();
   }
 
   public NamespaceTable getNamespaces() {
@@ -436,9 +436,5 @@ public final class ClusterState {
     if (worker.isDraining()) {
       setWorkers(workers);
     }
-  }
-
-  private static <V> Iterator<V> iterateValues(IMap<String, V> map) {
-    return Iterators.transform(map.iterator(), entry -> entry.value());
   }
 }

@@ -120,7 +120,7 @@ public final class Digests {
     for (Token token : state.getStoredTokens()) {
       sum += hashRecord(TOKEN_SEED, token);
     }
-    for (Namespace namespace : state.namespaces.records.values()) {
+    for (Namespace namespace : state.namespaces.records.getValues()) {
       sum += hashRecord(NAMESPACE_SEED, namespace);
     }
     return sum;

@@ -1,18 +1,19 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.state.collections.StringMap;
+import java.util.Set;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespaces;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.ISet;
 import io.lacuna.bifurcan.Map;
-import io.lacuna.bifurcan.Set;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the jobs that refer to a name, without a scan. Derived and immutable. */
 public final class JobLinks {
-  public static final JobLinks EMPTY = new JobLinks(Map.empty());
+  public static final JobLinks EMPTY = new JobLinks(StringMap.createEmpty());
 
   /** How one job refers to another. */
   public enum Relation {
@@ -28,22 +29,24 @@ public final class JobLinks {
     VOLUME_OWNER
   }
 
-  // The name, unlike the enum, hashes alike in every process, which fixes the iteration order.
-  private record Link(String relationName, String targetName) {}
+  private record Link(Relation relation, String targetName) {
+    String toKey() {
+      return relation.ordinal() + ":" + targetName;
+    }
+  }
 
-  private final IMap<Link, ISet<String>> namesByLink;
+  // Each inner map is a set of job names, and is not empty.
+  private final StringMap<StringMap<Boolean>> namesByLink;
 
-  private JobLinks(IMap<Link, ISet<String>> namesByLink) {
+  private JobLinks(StringMap<StringMap<Boolean>> namesByLink) {
     this.namesByLink = namesByLink;
   }
 
   /** Returns the names of the jobs that have {@code relation} to {@code targetName}. */
-  public ISet<String> getNames(Relation relation, String targetName) {
-    return getNames(namesByLink, new Link(relation.name(), targetName));
-  }
-
-  private static ISet<String> getNames(IMap<Link, ISet<String>> namesByLink, Link link) {
-    return namesByLink.get(link, Set.empty());
+  public Set<String> getNames(Relation relation, String targetName) {
+    return namesByLink
+        .getOrDefault(new Link(relation, targetName).toKey(), StringMap.createEmpty())
+        .getKeys();
   }
 
   public boolean hasSameLinks(JobLinks other) {
@@ -70,26 +73,30 @@ public final class JobLinks {
 
   /** It reads the index, not the old job, so that damage to that job leaves no link behind. */
   private JobLinks setLink(String name, Relation relation, String targetName, boolean isLinked) {
-    if (getNames(relation, targetName).contains(name) == isLinked) {
-      return this;
-    }
-    List<Link> link = List.of(new Link(relation.name(), targetName));
-    return isLinked ? replaceLinks(name, List.of(), link) : replaceLinks(name, link, List.of());
+    return getNames(relation, targetName).contains(name) == isLinked
+        ? this
+        : withLink(name, new Link(relation, targetName), isLinked);
   }
 
   private JobLinks replaceLinks(String name, List<Link> oldLinks, List<Link> newLinks) {
     if (oldLinks.equals(newLinks)) {
       return this;
     }
-    IMap<Link, ISet<String>> result = namesByLink;
+    JobLinks links = this;
     for (Link link : oldLinks) {
-      ISet<String> names = getNames(result, link).remove(name);
-      result = names.size() == 0 ? result.remove(link) : result.put(link, names);
+      links = links.withLink(name, link, false);
     }
     for (Link link : newLinks) {
-      result = result.put(link, getNames(result, link).add(name));
+      links = links.withLink(name, link, true);
     }
-    return new JobLinks(result);
+    return links;
+  }
+
+  private JobLinks withLink(String name, Link link, boolean isLinked) {
+    String key = link.toKey();
+    StringMap<Boolean> names =
+        namesByLink.getOrDefault(key, StringMap.createEmpty()).with(name, isLinked ? true : null);
+    return new JobLinks(namesByLink.with(key, names.size() == 0 ? null : names));
   }
 
   /** Returns whether {@code job} is purged, and still has a live task. */
@@ -102,7 +109,7 @@ public final class JobLinks {
       String parentName = isBeingPurged(job) ? JobSpecs.findTemplateName(job.name()) : null;
       return parentName == null
           ? List.of()
-          : List.of(new Link(Relation.UNFINISHED_CHILD.name(), parentName));
+          : List.of(new Link(Relation.UNFINISHED_CHILD, parentName));
     }
     if (job.getSpec().getDependsOnCount() + job.record().getAwaitedChildrenCount() == 0
         && JobSpecs.findTemplateName(job.name()) == null) {
@@ -127,7 +134,7 @@ public final class JobLinks {
 
   private static void addLinks(List<Link> links, Relation relation, List<String> targetNames) {
     for (String targetName : targetNames) {
-      links.add(new Link(relation.name(), targetName));
+      links.add(new Link(relation, targetName));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
@@ -15,18 +16,18 @@ import org.jspecify.annotations.Nullable;
 /** The records of namespaces, and their derived usage. Immutable. */
 public final class NamespaceTable {
   public static final NamespaceTable EMPTY =
-      new NamespaceTable(Map.empty(), StringMap.createEmpty(), StringMap.createEmpty());
+      new NamespaceTable(StringMap.createEmpty(), StringMap.createEmpty(), StringMap.createEmpty());
 
   private static final Namespace UNLIMITED_DEFAULT =
       Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
 
-  public final IMap<String, Namespace> records;
+  public final StringMap<Namespace> records;
   private final StringMap<NamespaceUsage> usages;
   // Only the jobs that have an excess.
   private final StringMap<ExcessUsage> excessesByJob;
 
   private NamespaceTable(
-      IMap<String, Namespace> records,
+      StringMap<Namespace> records,
       StringMap<NamespaceUsage> usages,
       StringMap<ExcessUsage> excessesByJob) {
     this.excessesByJob = excessesByJob;
@@ -35,31 +36,31 @@ public final class NamespaceTable {
   }
 
   public @Nullable Namespace findNamespace(String name) {
-    return records.get(name, name.equals(Namespaces.DEFAULT) ? UNLIMITED_DEFAULT : null);
+    return name.equals(Namespaces.DEFAULT) ? records.getOrDefault(name, UNLIMITED_DEFAULT) : records.get(name);
   }
 
   /** Returns the creation id of the namespace of {@code qualifiedName}, or 0 if there is none. */
   public long getCreationId(String qualifiedName) {
-    return records.get(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT).getCreationId();
+    return records.getOrDefault(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT).getCreationId();
   }
 
   /** Returns the highest priority that the namespace of {@code qualifiedName} permits. */
   public int getMaxPriority(String qualifiedName) {
-    Namespace namespace = records.get(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT);
+    Namespace namespace = records.getOrDefault(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT);
     return namespace.hasMaxPriority() ? namespace.getMaxPriority() : Integer.MAX_VALUE;
   }
 
   /** Returns every namespace, the default one included, in no particular order. */
   public List<Namespace> listNamespaces() {
-    List<Namespace> namespaces = new ArrayList<>(records.values().toList());
-    if (!records.contains(Namespaces.DEFAULT)) {
+    List<Namespace> namespaces = Lists.newArrayList(records.getValues());
+    if (records.get(Namespaces.DEFAULT) == null) {
       namespaces.add(UNLIMITED_DEFAULT);
     }
     return namespaces;
   }
 
   boolean hasSeveralNamespaces() {
-    return records.size() > (records.contains(Namespaces.DEFAULT) ? 1 : 0);
+    return records.size() > (records.get(Namespaces.DEFAULT) != null ? 1 : 0);
   }
 
   /** Returns whether the task ran in an earlier namespace of that name, or in a deleted one. */
@@ -82,7 +83,7 @@ public final class NamespaceTable {
 
   /** An unknown namespace has the default weight, 1. */
   public int getWeight(String name) {
-    return Math.max(1, records.get(name, UNLIMITED_DEFAULT).getWeight());
+    return Math.max(1, records.getOrDefault(name, UNLIMITED_DEFAULT).getWeight());
   }
 
   public NamespaceUsage getUsage(String name) {
@@ -91,7 +92,7 @@ public final class NamespaceTable {
 
   public NamespaceTable withRecord(String name, @Nullable Namespace record) {
     return new NamespaceTable(
-        record == null ? records.remove(name) : records.put(name, record), usages, excessesByJob);
+        records.with(name, record), usages, excessesByJob);
   }
 
   NamespaceTable withUsage(String name, NamespaceUsage usage) {
@@ -162,7 +163,7 @@ public final class NamespaceTable {
 
   /** Returns the namespaces whose usage differs from that in {@code other}. */
   public List<String> listDifferentUsages(NamespaceTable other) {
-    return Streams.concat(Streams.stream(usages.getKeys()), Streams.stream(other.usages.getKeys()))
+    return Streams.concat(usages.getKeys().stream(), other.usages.getKeys().stream())
         .filter(name -> !getUsage(name).equals(other.getUsage(name)))
         .distinct()
         .sorted()

@@ -1,5 +1,7 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.state.collections.StringMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
@@ -10,20 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The encrypted secrets, by name. Immutable. */
 public final class SecretStore implements Iterable<Secret> {
-  static final SecretStore EMPTY = new SecretStore(Map.empty(), 0, 0, 0);
+  static final SecretStore EMPTY = new SecretStore(StringMap.createEmpty(), 0, 0, 0);
 
   /** The objects of one record. */
   private static final int RECORD_BYTES = 256;
 
   /** Then by qualified name. No inner map is empty. */
-  private final IMap<String, IMap<String, Secret>> secretsByNamespace;
+  private final StringMap<StringMap<Secret>> secretsByNamespace;
 
   private final int secretCount;
   private final long digest;
   private final long chargeBytes;
 
   private SecretStore(
-      IMap<String, IMap<String, Secret>> secretsByNamespace,
+      StringMap<StringMap<Secret>> secretsByNamespace,
       int secretCount,
       long digest,
       long chargeBytes) {
@@ -34,16 +36,15 @@ public final class SecretStore implements Iterable<Secret> {
   }
 
   public @Nullable Secret findSecret(String name) {
-    return getSecrets(Namespaces.getNamespace(name)).get(name, null);
+    return getSecrets(Namespaces.getNamespace(name)).get(name);
   }
 
   public @Nullable Secret findAnySecret(String namespace) {
-    IMap<String, Secret> secrets = getSecrets(namespace);
-    return secrets.size() == 0 ? null : secrets.iterator().next().value();
+    return Iterables.getFirst(getSecrets(namespace).getValues(), null);
   }
 
-  private IMap<String, Secret> getSecrets(String namespace) {
-    return secretsByNamespace.get(namespace, Map.empty());
+  private StringMap<Secret> getSecrets(String namespace) {
+    return secretsByNamespace.getOrDefault(namespace, StringMap.createEmpty());
   }
 
   public int size() {
@@ -57,11 +58,7 @@ public final class SecretStore implements Iterable<Secret> {
 
   @Override
   public Iterator<Secret> iterator() {
-    return Iterators.transform(
-        Iterators.concat(
-            Iterators.transform(
-                secretsByNamespace.iterator(), secrets -> secrets.value().iterator())),
-        entry -> entry.value());
+    return Iterables.concat(Iterables.transform(secretsByNamespace.getValues(), StringMap::getValues)).iterator();
   }
 
   /** Returns the share of the digest, as maintained by apply. */
@@ -93,14 +90,9 @@ public final class SecretStore implements Iterable<Secret> {
   public SecretStore replaceSecret(String name, @Nullable Secret secret) {
     Secret old = findSecret(name);
     String namespace = Namespaces.getNamespace(name);
-    IMap<String, Secret> secrets =
-        secret == null
-            ? getSecrets(namespace).remove(name)
-            : getSecrets(namespace).put(name, secret);
+    StringMap<Secret> secrets = getSecrets(namespace).with(name, secret);
     return new SecretStore(
-        secrets.size() == 0
-            ? secretsByNamespace.remove(namespace)
-            : secretsByNamespace.put(namespace, secrets),
+        secretsByNamespace.with(namespace, secrets.size() == 0 ? null : secrets),
         secretCount + (secret == null ? 0 : 1) - (old == null ? 0 : 1),
         digest + hashSecret(secret) - hashSecret(old),
         chargeBytes + chargeSecret(secret) - chargeSecret(old));

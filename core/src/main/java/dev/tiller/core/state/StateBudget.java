@@ -73,7 +73,7 @@ public final class StateBudget {
         + state.slotGrowthBytes
         + state.contents.getByteCount()
         + state.contents.getChunkCount() * CHUNK_BYTES
-        + state.tokens.size() * TOKEN_BYTES
+        + (long) state.tokens.size() * TOKEN_BYTES
         + state.secrets.getChargeBytes()
         + state.releases.getChargeBytes()
         + state.systemSlotChargeBytes * state.workers.size();

@@ -48,7 +48,7 @@ class DerivedRecordsTest {
     var damaged = new ClusterState(fixture.getState());
     switch (recordName) {
       case "links" -> damaged.jobLinks = JobLinks.EMPTY;
-      case "names" -> damaged.workerIdsByName = damaged.workerIdsByName.remove("a");
+      case "names" -> damaged.workerIdsByName = damaged.workerIdsByName.with("a", null);
       case "charge" -> damaged.recordChargeBytes = Long.MAX_VALUE / 2;
       case "systemCharge" -> damaged.systemSlotChargeBytes++;
       case "namespaceCharge" -> damaged.namespaceCharges = ClusterState.EMPTY.namespaceCharges;

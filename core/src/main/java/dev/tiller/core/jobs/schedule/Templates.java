@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs.schedule;
 
+import java.util.Set;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.decision.ProposedState;
@@ -85,16 +86,16 @@ public final class Templates {
     // The child exists if the wall clock has stepped back.
     boolean launched =
         proposed.getState().findJob(getChildName(template, formatSuffix(dueMillis))) != null;
-    ISet<String> unfinishedNames =
+    Set<String> unfinishedNames =
         proposed.getState().getJobLinks().getNames(Relation.UNFINISHED_CHILD, template.name());
     Schedule.Overlap overlap =
-        unfinishedNames.size() == 0
+        unfinishedNames.isEmpty()
             ? Schedule.Overlap.ALLOW
             : template.getSpec().getSchedule().getOverlap();
     JobState blockingChild =
         launched || overlap == Schedule.Overlap.ALLOW
             ? null
-            : proposed.getState().findVisibleJob(unfinishedNames.nth(0));
+            : proposed.getState().findVisibleJob(unfinishedNames.iterator().next());
     String failureReason =
         blockingChild == null
             ? null
@@ -106,7 +107,7 @@ public final class Templates {
       return;
     }
     if (!launched && overlap == Schedule.Overlap.WAIT) {
-      queue.watchJob(unfinishedNames.nth(0), template.name());
+      queue.watchJob(unfinishedNames.iterator().next(), template.name());
       recordWaitingLaunches(proposed, queue, template, dueTimes);
       return;
     }
@@ -122,7 +123,7 @@ public final class Templates {
       String refusal =
           overlap == Schedule.Overlap.ALLOW
               ? tryLaunch(proposed, queue, template, job.clone(), dueMillis)
-              : "an earlier run was unfinished (%s)".formatted(unfinishedNames.nth(0));
+              : "an earlier run was unfinished (%s)".formatted(unfinishedNames.iterator().next());
       if (refusal != null) {
         commitTemplate(
             proposed, queue, template, job.setBlockedReason(describeSkip(dueMillis, refusal)));

@@ -166,9 +166,9 @@ public final class TransactionApplier {
                 ? WorkerState.createIdle(worker, sequence)
                 : old.withWorker(worker, sequence)));
     if (old != null) {
-      state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());
+      state.workerIdsByName = state.workerIdsByName.with(old.info().getName(), null);
     }
-    state.workerIdsByName = state.workerIdsByName.put(worker.getInfo().getName(), worker.getId());
+    state.workerIdsByName = state.workerIdsByName.with(worker.getInfo().getName(), worker.getId());
   }
 
   private void renewWorker(int workerId, Long renewalSequence) {
@@ -200,7 +200,7 @@ public final class TransactionApplier {
     state.digest -= Digests.hashRecord(Digests.WORKER_SEED, old.worker());
     state.recordChargeBytes -= StateBudget.chargeWorker(old.worker());
     state.setWorkers(state.workers.with(workerId, null));
-    state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());
+    state.workerIdsByName = state.workerIdsByName.with(old.info().getName(), null);
   }
 
   private void writeJob(JobWrite write) {
@@ -238,13 +238,13 @@ public final class TransactionApplier {
     state.digest +=
         Digests.hashRecord(Digests.TOKEN_SEED, token)
             - Digests.hashRecord(Digests.TOKEN_SEED, state.findStoredToken(hash));
-    state.tokens = token == null ? state.tokens.remove(hash) : state.tokens.put(hash, token);
+    state.tokens = state.tokens.with(hash, token);
   }
 
   private void replaceNamespace(String name, @Nullable Namespace namespace) {
     state.digest +=
         Digests.hashRecord(Digests.NAMESPACE_SEED, namespace)
-            - Digests.hashRecord(Digests.NAMESPACE_SEED, state.namespaces.records.get(name, null));
+            - Digests.hashRecord(Digests.NAMESPACE_SEED, state.namespaces.records.get(name));
     state.namespaces = state.namespaces.withRecord(name, namespace);
   }
 

@@ -1,5 +1,9 @@
 package dev.tiller.core.state.collections;
 
+import java.util.AbstractSet;
+import java.util.Set;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
@@ -14,14 +18,18 @@ public final class StringMap<V> {
 
   private record Entry<V>(String key, V value) {}
 
+  private static final StringMap<Object> EMPTY =
+      new StringMap<>(HashTrie.createEmpty(Entry::key, StringMap::hashKey));
+
   private final HashTrie<String, Entry<V>> entries;
 
   private StringMap(HashTrie<String, Entry<V>> entries) {
     this.entries = entries;
   }
 
+  @SuppressWarnings("unchecked")
   public static <V> StringMap<V> createEmpty() {
-    return new StringMap<>(HashTrie.createEmpty(Entry::key, StringMap::hashKey));
+    return (StringMap<V>) EMPTY;
   }
 
   /** Ordinary names collide in {@link String#hashCode}, such as "Aa" and "BB". */
@@ -51,8 +59,29 @@ public final class StringMap<V> {
     return new StringMap<>(entries.with(key, value == null ? null : new Entry<>(key, value)));
   }
 
-  public Iterable<String> getKeys() {
-    return Iterables.transform(entries, Entry::key);
+  /** Returns a view. Its order depends only on the keys. */
+  public Set<String> getKeys() {
+    return new AbstractSet<>() {
+      @Override
+      public Iterator<String> iterator() {
+        return Iterators.transform(entries.iterator(), Entry::key);
+      }
+
+      @Override
+      public boolean contains(@Nullable Object key) {
+        return key instanceof String text && entries.get(text) != null;
+      }
+
+      @Override
+      public int size() {
+        return entries.size();
+      }
+    };
+  }
+
+  /** Returns a view, in the order of {@link #getKeys}. */
+  public Iterable<V> getValues() {
+    return Iterables.transform(entries, Entry::value);
   }
 
   /** Takes time in proportion to the difference from {@code before}. */

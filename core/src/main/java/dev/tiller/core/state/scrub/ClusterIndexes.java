@@ -45,7 +45,7 @@ final class ClusterIndexes {
       job.slots().forEach(slot -> rebuilt.countSlot(null, slot));
     }
     for (WorkerState worker : state.workers.toList()) {
-      rebuilt.workerIdsByName = rebuilt.workerIdsByName.put(worker.info().getName(), worker.id());
+      rebuilt.workerIdsByName = rebuilt.workerIdsByName.with(worker.info().getName(), worker.id());
       rebuilt.recordChargeBytes += StateBudget.chargeWorker(worker.worker());
     }
     for (Secret secret : state.secrets) {

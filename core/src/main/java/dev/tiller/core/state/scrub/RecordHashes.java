@@ -84,8 +84,8 @@ public final class RecordHashes {
     if (next.namespaces.records != state.namespaces.records) {
       replaceRecords(
           Digests.NAMESPACE_SEED,
-          state.namespaces.records.values(),
-          next.namespaces.records.values());
+          state.namespaces.records.getValues(),
+          next.namespaces.records.getValues());
     }
     next.releases.forEachChangedHash(state.releases, this::replaceHash);
     if (next.secrets != state.secrets) {

@@ -97,7 +97,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
         startTransaction()
             .setClusterInfo(state.clusterInfo)
             .addAllPutTokens(state.getStoredTokens())
-            .addAllPutNamespaces(state.namespaces.records.values())
+            .addAllPutNamespaces(state.namespaces.records.getValues())
             .addAllIncidents(state.incidents)
             .build());
     digest += state.auditLog.computeDigest();
