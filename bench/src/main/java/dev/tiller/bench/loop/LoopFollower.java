@@ -15,8 +15,8 @@ import java.util.List;
 
 /** A follower's state, which shares no object with the leader's. */
 final class LoopFollower {
-  /** Four entries of the default size fill one call of a server's log listener. */
-  private static final int ENTRIES_PER_CALL = 4;
+  /** This many entries of the default size fill one call of a server's log listener. */
+  private static final int ENTRIES_PER_CALL = 6;
 
   private final ListMapper mapper = CallerRunsListMapper.createForProcessors("partition");
   private final ParallelApplier applier =

@@ -1,6 +1,5 @@
 package dev.tiller.core.state;
 
-import dev.tiller.core.state.collections.StringMap;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -8,11 +7,10 @@ import dev.tiller.core.model.AuditChunk;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.AuditRecordList;
 import dev.tiller.core.model.AuditWrite;
+import dev.tiller.core.state.collections.StringMap;
 import io.lacuna.bifurcan.IList;
-import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.ISortedSet;
 import io.lacuna.bifurcan.List;
-import io.lacuna.bifurcan.Map;
 import io.lacuna.bifurcan.SortedSet;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +42,8 @@ public record AuditLog(
     private static final Ownership NONE = new Ownership("", 0, new SortedSet<>());
   }
 
-  static final AuditLog EMPTY = new AuditLog(List.empty(), StringMap.createEmpty(), 0, 0, List.empty(), 0, 0);
+  static final AuditLog EMPTY =
+      new AuditLog(List.empty(), StringMap.createEmpty(), 0, 0, List.empty(), 0, 0);
 
   /** Of the chunks from before feature level 3. No namespace has this name. */
   private static final String UNKNOWN_OWNER = "?";
@@ -59,7 +58,8 @@ public record AuditLog(
   /** Returns the owner that is charged the most. The log must have a chunk. */
   public Ownership findLargestOwnership() {
     return Collections.max(
-        ImmutableList.copyOf(ownerships.getValues()), Comparator.comparingLong(Ownership::byteCount));
+        ImmutableList.copyOf(ownerships.getValues()),
+        Comparator.comparingLong(Ownership::byteCount));
   }
 
   public long getOwnedBytes(String namespace) {

@@ -1,7 +1,6 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.tiller.core.model.ChainHead;
@@ -25,9 +24,6 @@ import dev.tiller.core.state.collections.HashTrie;
 import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.core.state.collections.StringMap;
 import dev.tiller.core.state.releases.ReleaseStore;
-import io.lacuna.bifurcan.IMap;
-import io.lacuna.bifurcan.Map;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;

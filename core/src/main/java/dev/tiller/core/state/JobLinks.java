@@ -1,14 +1,11 @@
 package dev.tiller.core.state;
 
-import dev.tiller.core.state.collections.StringMap;
-import java.util.Set;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespaces;
-import io.lacuna.bifurcan.IMap;
-import io.lacuna.bifurcan.ISet;
-import io.lacuna.bifurcan.Map;
+import dev.tiller.core.state.collections.StringMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the jobs that refer to a name, without a scan. Derived and immutable. */

@@ -6,9 +6,6 @@ import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.NamespaceUsage.Request;
 import dev.tiller.core.state.collections.StringMap;
-import io.lacuna.bifurcan.IMap;
-import io.lacuna.bifurcan.Map;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,17 +33,22 @@ public final class NamespaceTable {
   }
 
   public @Nullable Namespace findNamespace(String name) {
-    return name.equals(Namespaces.DEFAULT) ? records.getOrDefault(name, UNLIMITED_DEFAULT) : records.get(name);
+    return name.equals(Namespaces.DEFAULT)
+        ? records.getOrDefault(name, UNLIMITED_DEFAULT)
+        : records.get(name);
   }
 
   /** Returns the creation id of the namespace of {@code qualifiedName}, or 0 if there is none. */
   public long getCreationId(String qualifiedName) {
-    return records.getOrDefault(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT).getCreationId();
+    return records
+        .getOrDefault(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT)
+        .getCreationId();
   }
 
   /** Returns the highest priority that the namespace of {@code qualifiedName} permits. */
   public int getMaxPriority(String qualifiedName) {
-    Namespace namespace = records.getOrDefault(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT);
+    Namespace namespace =
+        records.getOrDefault(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT);
     return namespace.hasMaxPriority() ? namespace.getMaxPriority() : Integer.MAX_VALUE;
   }
 
@@ -91,8 +93,7 @@ public final class NamespaceTable {
   }
 
   public NamespaceTable withRecord(String name, @Nullable Namespace record) {
-    return new NamespaceTable(
-        records.with(name, record), usages, excessesByJob);
+    return new NamespaceTable(records.with(name, record), usages, excessesByJob);
   }
 
   NamespaceTable withUsage(String name, NamespaceUsage usage) {

@@ -1,12 +1,9 @@
 package dev.tiller.core.state;
 
-import dev.tiller.core.state.collections.StringMap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
-import io.lacuna.bifurcan.IMap;
-import io.lacuna.bifurcan.Map;
+import dev.tiller.core.state.collections.StringMap;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +55,9 @@ public final class SecretStore implements Iterable<Secret> {
 
   @Override
   public Iterator<Secret> iterator() {
-    return Iterables.concat(Iterables.transform(secretsByNamespace.getValues(), StringMap::getValues)).iterator();
+    return Iterables.concat(
+            Iterables.transform(secretsByNamespace.getValues(), StringMap::getValues))
+        .iterator();
   }
 
   /** Returns the share of the digest, as maintained by apply. */

@@ -24,6 +24,9 @@ public final class CallerRunsListMapper implements ListMapper {
   /** Includes the caller. With 16 partitions, further threads would mostly be woken in vain. */
   private static final int MAX_THREAD_COUNT = 8;
 
+  /** On a virtual machine, waking a thread takes 30 to 50 microseconds of CPU time. */
+  private static final long MIN_MICROS_PER_THREAD = 300;
+
   private static final ThreadLocal<long[]> WAIT_NANOS = ThreadLocal.withInitial(() -> new long[1]);
 
   private final Executor pool;
@@ -52,6 +55,12 @@ public final class CallerRunsListMapper implements ListMapper {
   /** Returns how long the current thread has waited for pool threads, in all mappers. */
   static long getWaitNanos() {
     return WAIT_NANOS.get()[0];
+  }
+
+  @Override
+  public ListMapper sizeForWork(long estimatedMicros) {
+    return new CallerRunsListMapper(
+        pool, Math.clamp(estimatedMicros / MIN_MICROS_PER_THREAD - 1, 0, poolThreadCount));
   }
 
   @Override

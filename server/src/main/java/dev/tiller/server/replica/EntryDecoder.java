@@ -26,8 +26,8 @@ final class EntryDecoder {
     }
   }
 
-  /** Fewer bytes are decoded before another thread wakes. */
-  private static final int MIN_PARALLEL_BYTES = 32 << 10;
+  /** The approximate speed of decoding. */
+  private static final int BYTES_PER_MICROSECOND = 160;
 
   private final Executor executor;
   private final Queue<DecodedEntry> decodedEntries = new ConcurrentLinkedQueue<>();
@@ -72,7 +72,8 @@ final class EntryDecoder {
     }
     int missingBytes =
         missingPositions.stream().mapToInt(position -> entries.get(position).bytes().length).sum();
-    (missingBytes >= MIN_PARALLEL_BYTES ? mapper : ListMapper.SEQUENTIAL)
+    mapper
+        .sizeForWork(missingBytes / BYTES_PER_MICROSECOND)
         .forEach(
             missingPositions,
             position -> {

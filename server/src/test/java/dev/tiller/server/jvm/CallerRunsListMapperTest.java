@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CallerRunsListMapperTest {
   private static final List<Integer> INPUTS = IntStream.range(0, 16).boxed().toList();
@@ -24,6 +27,19 @@ class CallerRunsListMapperTest {
 
     List.copyOf(unstarted).forEach(Runnable::run);
     assertThat(callCount).hasValue(INPUTS.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "599, 0", "600, 1", "1500, 4", "1000000, 7"})
+  void threadsAreRequestedInProportionToTheWork(long estimatedMicros, int expectedCount) {
+    var requestCount = new AtomicInteger();
+    Executor pool =
+        task -> {
+          requestCount.incrementAndGet();
+          task.run();
+        };
+    new CallerRunsListMapper(pool, 7).sizeForWork(estimatedMicros).forEach(INPUTS, _ -> {});
+    assertThat(requestCount).hasValue(expectedCount);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs.schedule;
 
-import java.util.Set;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.decision.ProposedState;
@@ -18,12 +17,12 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
-import io.lacuna.bifurcan.ISet;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -22,6 +22,9 @@ import java.util.function.Supplier;
 final class ForkJoiner {
   private static final int WORKER_SHARD_COUNT = 8;
 
+  /** The approximate time of the index phase for a transaction, or for the update of a worker. */
+  private static final int MICROS_PER_UPDATE = 2;
+
   /** The updates of the workers whose ids have one remainder. */
   private final class WorkerShard implements Runnable {
     final List<WorkerUpdate> updates = new ArrayList<>();
@@ -29,7 +32,6 @@ final class ForkJoiner {
 
     @Override
     public void run() {
-      ReportPrefetcher.loadUpdatedWorkers(base, updates);
       for (WorkerUpdate update : updates) {
         WorkerState worker = workersById.get(update.workerId());
         worker = worker == null ? base.findWorker(update.workerId()) : worker;
@@ -47,6 +49,7 @@ final class ForkJoiner {
   private final List<LinkChange> linkChanges = new ArrayList<>();
   private ClusterState sharedRecords;
   private ContentStore contents;
+  private long estimatedMicros;
 
   ForkJoiner(ClusterState base) {
     this.base = base;
@@ -67,6 +70,7 @@ final class ForkJoiner {
   /** Adds the updates of one transaction's job writes. Call it in log order. */
   void addTransaction(List<IndexUpdate> updates) {
     long lastTaskId = joined.lastTaskId;
+    estimatedMicros += MICROS_PER_UPDATE;
     for (IndexUpdate update : updates) {
       // A partition has compared its new ids only with the base's and its own.
       if (update.minNewTaskId() <= lastTaskId) {
@@ -77,6 +81,7 @@ final class ForkJoiner {
       for (WorkerUpdate workerUpdate : update.workerUpdates()) {
         int shardIndex = Math.floorMod(workerUpdate.workerId(), WORKER_SHARD_COUNT);
         workerShards.get(shardIndex).updates.add(workerUpdate);
+        estimatedMicros += MICROS_PER_UPDATE;
       }
       if (update.linkChange() != null) {
         linkChanges.add(update.linkChange());
@@ -102,7 +107,7 @@ final class ForkJoiner {
         tasks.add(shard);
       }
     }
-    mapper.forEach(tasks, Runnable::run);
+    mapper.sizeForWork(estimatedMicros).forEach(tasks, Runnable::run);
     joined.contents = contents;
     joined.digest += sharedRecords.digest - base.digest;
     joined.renewalSequences = sharedRecords.renewalSequences;

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * journal/parallel-apply.md.
  */
 public final class ParallelApplier {
-  /** Fewer job writes take less time than waking other threads for two phases. */
-  public static final int MIN_WRITE_COUNT = 48;
+  /**
+   * About 2 ms of serial work. For half as many job writes, threads save a sixth of the time and
+   * nearly double the CPU time. A server that falls behind gets more entries at once.
+   */
+  public static final int MIN_WRITE_COUNT = 256;
 
   /**
    * Entries that have no state between them.

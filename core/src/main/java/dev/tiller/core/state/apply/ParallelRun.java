@@ -15,9 +15,11 @@ import java.util.List;
 
 /** Applies consecutive partitionable transactions in a job phase and an index phase. */
 final class ParallelRun {
+  /** The approximate time of the job phase. */
+  private static final int MICROS_PER_WRITE = 6;
+
   private final class Partition implements Runnable {
     final int index;
-    final List<JobWrite> writes = new ArrayList<>();
     // For each job write, the index of its step and its index in that step.
     final IntList positions = new IntArrayList();
 
@@ -27,13 +29,12 @@ final class ParallelRun {
 
     @Override
     public void run() {
-      ReportPrefetcher.loadWrittenJobs(base, writes);
       EntryDigests.Writer writer = digests.createWriter(base.restrictToPartition(index));
       for (int offset = 0; offset < positions.size(); offset += 2) {
         int stepIndex = positions.getInt(offset);
         int writeIndex = positions.getInt(offset + 1);
         Step step = steps.get(stepIndex);
-        JobWrite write = writes.get(offset / 2);
+        JobWrite write = step.transaction().getJobWrites(writeIndex);
         PendingHashes hashes = writer.beginEntry(step.sequence());
         updatesByStep[stepIndex][writeIndex] =
             JobWriter.writeJob(
@@ -64,7 +65,8 @@ final class ParallelRun {
     List<Runnable> tasks = new ArrayList<>();
     tasks.add(this::writeSharedRecords);
     tasks.addAll(listPartitions());
-    mapper.forEach(tasks, Runnable::run);
+    long estimatedMicros = (long) MICROS_PER_WRITE * PartitionedEntry.countJobWrites(steps);
+    mapper.sizeForWork(estimatedMicros).forEach(tasks, Runnable::run);
     for (IndexUpdate[] updates : updatesByStep) {
       joiner.addTransaction(Arrays.asList(updates));
     }
@@ -80,10 +82,9 @@ final class ParallelRun {
     for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
       int[] indexes = steps.get(stepIndex).partitions();
       for (int writeIndex = 0; writeIndex < indexes.length; writeIndex++) {
-        Partition partition = partitions.get(indexes[writeIndex]);
-        partition.writes.add(steps.get(stepIndex).transaction().getJobWrites(writeIndex));
-        partition.positions.add(stepIndex);
-        partition.positions.add(writeIndex);
+        IntList positions = partitions.get(indexes[writeIndex]).positions;
+        positions.add(stepIndex);
+        positions.add(writeIndex);
       }
     }
     partitions.removeIf(partition -> partition.positions.isEmpty());

@@ -1,8 +1,6 @@
 package dev.tiller.core.state.apply;
 
-import com.google.common.collect.Lists;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.state.AssignedSlot;
@@ -14,10 +12,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads into the processor's cache the records that a batch of reports or writes will read, and has
- * no other effect. Recording a report follows one chain of references, and waits for memory at each
- * link. Each loop here follows one link of all chains, so that the processor overlaps those waits.
- * See journal/leader-capacity.md.
+ * Loads into the processor's cache the records that a batch of reports will read, and has no other
+ * effect. Recording a report follows one chain of references, and waits for memory at each link.
+ * Each loop here follows one link of all chains, so that the processor overlaps those waits. See
+ * journal/leader-capacity.md.
  */
 public final class ReportPrefetcher {
   /** A smaller batch has too few loads to overlap. */
@@ -52,31 +50,6 @@ public final class ReportPrefetcher {
       }
     }
     loadedSum = sum + loadTasks(slots) + loadJobs(state, jobNames);
-  }
-
-  /** Loads what applying {@code writes} reads of their jobs. */
-  static void loadWrittenJobs(ClusterState state, List<JobWrite> writes) {
-    long sum = loadJobs(state, Lists.transform(writes, JobWrite::getName));
-    List<Slot> slots = new ArrayList<>(2 * writes.size());
-    for (JobWrite write : writes) {
-      JobState job = state.jobs.get(write.getName());
-      for (int index = 0; job != null && index < write.getPutSlotsCount(); index++) {
-        Slot slot = job.slots().get(write.getPutSlots(index).getIndex());
-        if (slot != null) {
-          slots.add(slot);
-        }
-      }
-    }
-    loadedSum = sum + loadTasks(slots);
-  }
-
-  /** Loads the task indexes that {@code updates} change. */
-  static void loadUpdatedWorkers(ClusterState state, List<IndexUpdate.WorkerUpdate> updates) {
-    @Nullable WorkerState[] workers = new WorkerState[updates.size()];
-    for (int index = 0; index < workers.length; index++) {
-      workers[index] = state.findWorker(updates.get(index).workerId());
-    }
-    loadedSum = loadTaskIndexes(workers);
   }
 
   private static long loadTaskIndexes(@Nullable WorkerState[] workers) {

@@ -17,6 +17,14 @@ public interface ListMapper {
   /** Returns the results in the order of {@code inputs}. */
   <T, R> List<R> mapAll(List<T> inputs, Function<T, R> function);
 
+  /**
+   * Returns a mapper that wakes only as many threads as are worth it for a call that takes about
+   * {@code estimatedMicros} on one. The results are the same.
+   */
+  default ListMapper sizeForWork(long estimatedMicros) {
+    return this;
+  }
+
   /** Runs {@code action} for each input, which must share no mutable data with another. */
   default <T> void forEach(List<T> inputs, Consumer<T> action) {
     var _ =

@@ -1,12 +1,12 @@
 package dev.tiller.core.state.collections;
 
-import java.util.AbstractSet;
-import java.util.Set;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.AbstractSet;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link HashTrie} for values that do not contain their key. Immutable. */

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * replays the log from the snapshot. All methods run on the consensus thread.
  */
 final class ListenerFeed {
-  private static final long MAX_QUEUED_BYTES = 256 << 10;
+  private static final long MAX_QUEUED_BYTES = 512 << 10;
 
   /** Behind fewer bytes, the apply thread would reach an entry before another thread wakes. */
   private static final long MIN_BACKLOG_BYTES = 16 << 10;
