@@ -28,7 +28,7 @@ public final class JobLinks {
 
   private record Link(Relation relation, String targetName) {
     String toKey() {
-      return relation.ordinal() + ":" + targetName;
+      return relation.name() + ":" + targetName;
     }
   }
 

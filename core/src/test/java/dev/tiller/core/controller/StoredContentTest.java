@@ -27,6 +27,7 @@ import dev.tiller.core.state.InvariantViolationException;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.state.snapshot.ContentCheckpoint;
 import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
@@ -222,6 +223,7 @@ class StoredContentTest {
         InputStream entries = Files.newInputStream(FIXTURES.resolve("level-1.entries"))) {
       state = Snapshot.readFrom(snapshot).state();
       for (Entry entry; (entry = Entry.parseDelimitedFrom(entries)) != null; ) {
+        assertThat(ApplyComparison.findDifference(state, List.of(entry))).isNull();
         EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, entry);
         assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);
         // A new server may take a snapshot between any two old entries.
