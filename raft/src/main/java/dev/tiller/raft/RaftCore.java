@@ -215,7 +215,7 @@ public final class RaftCore {
     }
   }
 
-  /** Restarts the election timeout, because a long message of {@code term}'s leader is arriving. */
+  /** Restarts the election timeout, because the leader of {@code term} is known to be alive. */
   public void recordLeaderActivity(long term) {
     if (term == node.getTerm()) {
       elections.recordLeaderActivity();

@@ -31,6 +31,14 @@ final class Faults {
         server.getProcess().getAllThreads().stream().map(SimulatedThread::pauseThread).toList());
   }
 
+  /** Deschedules the server's virtual machine, so that its kernel acknowledges no segment. */
+  void pauseMachine(Server server, long durationNanos) {
+    cluster.events.scheduleAction(durationNanos, pauseServer(server));
+    for (int hostId : getServerHostIds()) {
+      cluster.network.withholdAcknowledgements(hostId, server.hostId, durationNanos);
+    }
+  }
+
   Runnable slowThread(Server server, Component component, long taskCostNanos) {
     SimulatedThread thread = server.getThread(component);
     thread.setTaskCostNanos(taskCostNanos);

@@ -25,19 +25,20 @@ final class Network {
     long retransmissionCount;
     long stallStartNanos;
     long stallEndNanos;
-    long transmittedNanos;
+    // The state of the second connection between two servers.
+    Link standby;
   }
 
   private static final long RETRANSMIT_NANOS = 200 * MILLISECOND;
+
+  /** Two segments for each of four busy connections. The rest waits in their sockets. */
+  private static final long INTERFACE_QUEUE_BYTES = 4 * 2 * 1_500;
 
   /** Whether a {@link ByteStream} doubles its timeout, so that its stall outlasts an outage. */
   boolean hasStreamBackoff;
 
   /** The rate at which each server sends to all its peers together, or 0 for no limit. */
   long uplinkBitsPerSecond;
-
-  /** Whether the statistics show arriving bytes while a frame waits for its sender's uplink. */
-  boolean reportsPartialFrames;
 
   private final Map<Integer, Long> uplinkIdleNanos = new HashMap<>();
   private final EventQueue events;
@@ -85,18 +86,19 @@ final class Network {
     };
   }
 
+  /** Stalls the link for {@code durationNanos}, because the target's kernel does not run. */
+  void withholdAcknowledgements(int sourceId, int targetId, long durationNanos) {
+    Link link = getLink(sourceId, targetId);
+    link.stallStartNanos = events.getNowNanos();
+    link.stallEndNanos = link.stallStartNanos + durationNanos;
+  }
+
   LinkStatistics getStatistics(int sourceId, int targetId) {
     Link link = getLink(sourceId, targetId);
     long nowNanos = events.getNowNanos();
     boolean isStalled =
         nowNanos < link.stallEndNanos && nowNanos - link.stallStartNanos > 60 * MILLISECOND;
-    boolean isReceiving =
-        reportsPartialFrames && nowNanos < getLink(targetId, sourceId).transmittedNanos;
-    return new LinkStatistics(
-        link.segmentCount,
-        link.retransmissionCount,
-        isStalled,
-        isReceiving ? 0 : LinkStatistics.NONE.receiveIdleMillis());
+    return new LinkStatistics(link.segmentCount, link.retransmissionCount, isStalled);
   }
 
   /** Sends {@code frame} as a datagram, once the uplink of {@code sourceId} has transmitted it. */
@@ -110,13 +112,39 @@ final class Network {
         Math.max(nowNanos, uplinkIdleNanos.getOrDefault(sourceId, nowNanos))
             + frame.getSerializedSize() * 8L * EventQueue.SECOND / uplinkBitsPerSecond;
     uplinkIdleNanos.put(sourceId, sentNanos);
-    getLink(sourceId, targetId).transmittedNanos = sentNanos;
     events.scheduleAction(sentNanos - nowNanos, () -> sendDatagram(sourceId, targetId, delivery));
+  }
+
+  /**
+   * Sends a small frame's copy on a second connection, which has its own retransmissions and shares
+   * the uplink by segments. Without a loss or a limit it could not arrive first, and is omitted.
+   */
+  void sendCopy(int sourceId, int targetId, Runnable delivery) {
+    Link link = getLink(sourceId, targetId);
+    if (link.packetLossPercent == 0 && uplinkBitsPerSecond == 0) {
+      return;
+    }
+    link.standby = link.standby == null ? new Link() : link.standby;
+    link.standby.blockCount = link.blockCount;
+    link.standby.lossPercent = link.lossPercent;
+    link.standby.jitterNanos = link.jitterNanos;
+    link.standby.packetLossPercent = link.packetLossPercent;
+    link.standby.addedDelayNanos = link.addedDelayNanos;
+    if (uplinkBitsPerSecond != 0) {
+      long queuedNanos = uplinkIdleNanos.getOrDefault(sourceId, 0L) - events.getNowNanos();
+      link.standby.addedDelayNanos +=
+          Math.clamp(
+              queuedNanos, 0, INTERFACE_QUEUE_BYTES * 8 * EventQueue.SECOND / uplinkBitsPerSecond);
+    }
+    sendDatagram(link.standby, delivery);
   }
 
   /** Delivers in order on a healthy link. A degraded link also drops and reorders. */
   void sendDatagram(int sourceId, int targetId, Runnable delivery) {
-    Link link = getLink(sourceId, targetId);
+    sendDatagram(getLink(sourceId, targetId), delivery);
+  }
+
+  private void sendDatagram(Link link, Runnable delivery) {
     link.segmentCount++;
     if (link.blockCount > 0 || events.drawPercent(link.lossPercent)) {
       return;

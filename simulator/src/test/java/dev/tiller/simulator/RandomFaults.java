@@ -118,6 +118,10 @@ final class RandomFaults {
     if (scope != Scope.MINORITY && leader != null && events.drawPercent(12)) {
       return drawStall(leader);
     }
+    if (scope != Scope.MINORITY && events.drawPercent(5)) {
+      Noise noise = events.drawElement(List.of(Noise.values()));
+      return createFault("disturb every server with", noise, () -> noise.inject(cluster));
+    }
     boolean mayMisbehave = scope != Scope.FORCED_RECOVERY;
     int kind = random.nextInt(includesDamage && mayMisbehave ? 16 : 10);
     if (kind >= 10 && leader != null && server.isUp() && untrustedServer.isUp()) {

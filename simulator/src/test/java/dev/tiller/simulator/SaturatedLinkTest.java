@@ -19,7 +19,8 @@ class SaturatedLinkTest {
 
   @Test
   void largeJobsOnSlowLinksCauseNoElection() {
-    // Without LargeTransfer, about two of three histories have an election, and a seed's history
+    // If reports wait behind entries, about two of three histories have an election, and a seed's
+    // history
     // changes with the code.
     assertThat(
             LongStream.rangeClosed(1, 12)
@@ -157,8 +158,6 @@ class SaturatedLinkTest {
 
   /** Each job's entry has LARGE_COMMAND_BYTES, because no chunk of its content repeats. */
   private static void submitRandomJobs(Cluster cluster, int jobCount) {
-    // A frame of that size takes longer than a peer may be silent.
-    cluster.network.reportsPartialFrames = true;
     var random = new Random(cluster.events.getNowNanos());
     var bytes = new byte[LARGE_COMMAND_BYTES / 4];
     Supplier<String> createArgument =

@@ -211,6 +211,9 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
       }
     }
     cluster.network.sendFrame(server.hostId, target.hostId, frame, delivery);
+    if (frame.getMessage().hasHealth()) {
+      cluster.network.sendCopy(server.hostId, target.hostId, delivery);
+    }
   }
 
   @Override

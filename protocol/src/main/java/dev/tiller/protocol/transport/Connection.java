@@ -125,10 +125,7 @@ public final class Connection {
               && (info.caState() >= TCP_CA_RECOVERY
                   || Math.min(info.lastAckRecv(), info.lastDataSent()) > STALL_MILLIS);
       return new LinkStatistics(
-          writeCount + writtenBytes / SEGMENT_BYTES,
-          info.totalRetrans(),
-          isStalled,
-          info.lastDataRecv());
+          writeCount + writtenBytes / SEGMENT_BYTES, info.totalRetrans(), isStalled);
     } catch (ChannelException e) {
       logger.debug("cannot read TCP_INFO of {}: {}", this, e.toString());
       return LinkStatistics.NONE;

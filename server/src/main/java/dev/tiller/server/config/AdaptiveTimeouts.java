@@ -6,8 +6,8 @@ package dev.tiller.server.config;
  * See journal/timeouts-follow-the-quorum.md.
  *
  * @param commitNanos the time of a round trip and one log write
- * @param pauseNanos the longest time for which the consensus thread did not run
- * @param replicaStallNanos the longest delay of the replica thread's timers
+ * @param pauseNanos the longest time for which the consensus thread has repeatedly not run
+ * @param replicaStallNanos the longest delay of the replica thread's timers, without such pauses
  * @param haveReplacementsFailed whether more leaders in a row were faulty than a minority explains
  */
 public record AdaptiveTimeouts(
@@ -22,15 +22,19 @@ public record AdaptiveTimeouts(
   /** A request passes the leader's replica thread up to three times, and its origin's too. */
   private static final int STALLS_PER_REQUEST = 3 * STALL_RATIO + 3;
 
+  private long getStallNanos() {
+    return Math.max(replicaStallNanos, pauseNanos - Timeouts.PAUSE_NANOS);
+  }
+
   /** Returns for how long one server's replica thread may be late before that is its own fault. */
   public long computeReplicaTimeoutNanos(long minNanos) {
-    return Math.max(minNanos, STALL_RATIO * replicaStallNanos);
+    return Math.max(minNanos, STALL_RATIO * getStallNanos());
   }
 
   /** Returns the timeout for a request to be applied, or for a log write. */
   public long computeProgressTimeoutNanos(long minNanos) {
     return Math.max(
-        minNanos, COMMITS_PER_REQUEST * commitNanos + STALLS_PER_REQUEST * replicaStallNanos);
+        minNanos, COMMITS_PER_REQUEST * commitNanos + STALLS_PER_REQUEST * getStallNanos());
   }
 
   /** Returns for how long a leader may apply no request before it is replaced. */

@@ -41,17 +41,17 @@ public final class Timeouts {
   /** A timeout that has grown after a delay halves in this time. */
   public static final long HALF_LIFE_NANOS = 3 * RESPONSIVE_NANOS;
 
+  /** The same for pauses of a machine or its disk, which return after many seconds. */
+  public static final long NOISE_HALF_LIFE_NANOS = 10 * HALF_LIFE_NANOS;
+
   /** A server whose apply trails its peers by more leaves service. */
   public static final long MAX_LAG_NANOS = SUSPICION_NANOS - TICK_NANOS;
 
   /** A lagging server serves again once it has kept up for this long. */
   public static final long LAG_RECOVERY_NANOS = 2 * MAX_LAG_NANOS;
 
-  /** A peer whose round trip and log write together take less is never slow. */
+  /** A peer whose probe is delayed by less is never slow. */
   public static final long SLOW_DELAY_NANOS = 3 * TICK_NANOS;
-
-  /** A peer must be slow in this many of its reports before a server says so. */
-  public static final int SLOW_SAMPLE_COUNT = 6;
 
   /** A leader whose replica thread has not run its timers for this long is slow. */
   public static final long REPLICA_STALL_NANOS = 2 * SUSPICION_NANOS;
@@ -61,12 +61,6 @@ public final class Timeouts {
 
   /** A server reports a link as lossy for this long after a retransmission. */
   public static final long LOSSY_LINK_NANOS = RESPONSIVE_NANOS / 2;
-
-  /** The network counts as lossy for this long after its last evidence. */
-  public static final long NETWORK_LOSS_NANOS = 5 * RESPONSIVE_NANOS;
-
-  /** The shortest timeout for silence on a lossy network. TCP retransmits after 200 ms. */
-  public static final long LOSSY_SUSPICION_NANOS = 2 * SUSPICION_NANOS;
 
   /** A server that has just started is slow until its code is compiled, so that does not count. */
   public static final long WARM_UP_NANOS = 10 * RESPONSIVE_NANOS;

@@ -40,6 +40,10 @@ final class ExclusionLimit {
     workerCount = count;
   }
 
+  int getWorkerCount() {
+    return workerCount;
+  }
+
   int getMaxConnectionCount() {
     return maxConnectionCount;
   }

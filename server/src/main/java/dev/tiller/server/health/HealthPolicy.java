@@ -4,7 +4,6 @@ import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
-import dev.tiller.server.health.PeerHealth.Cause;
 import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,24 +57,27 @@ final class HealthPolicy {
       if (isSilent && !isIsolated) {
         newSilentIds.add(peer.id);
       }
-      Cause cause = peer.findSlownessCause();
-      if (cause != null
+      if (peer.isSlow()
           && !(peer.id == leaderId
-              && backoff.toleratesCause(cause, table.getMinorityCount(), nowNanos))) {
+              && backoff.toleratesLeader(
+                  peer.hasProbeFailed(), table.getMinorityCount(), nowNanos))) {
         newSlowIds.add(peer.id);
       }
     }
     silentIds = newSilentIds;
     slowIds = newSlowIds;
     exclusion.updateExclusion(
-        isReportedSlow(serverId), exclusionLimit.permitsExclusion(serverId), nowNanos);
+        isReportedSlow(serverId),
+        exclusionLimit.permitsExclusion(serverId),
+        exclusionLimit.getWorkerCount(),
+        nowNanos);
     exclusionLimit.recordExclusions(exclusion.isExcluded(), nowNanos);
   }
 
   private boolean isLeaderSuspected() {
     PeerHealth leader = table.findPeer(leaderId);
     return table.isSharedByMajority(false, peer -> peer.reportsFaulty(leaderId))
-        || (leader != null && (leader.isSilent() || leader.findSlownessCause() != null));
+        || (leader != null && (leader.isSilent() || leader.isSlow()));
   }
 
   boolean haveReplacementsFailed() {
@@ -87,7 +89,7 @@ final class HealthPolicy {
    * different times, so a majority would rarely find it silent at one instant.
    */
   private boolean updateLeaderSilence(PeerHealth leader, long nowNanos) {
-    if (table.isCatchingUp() || table.isNetworkLossy() || table.isLossAmbiguous()) {
+    if (table.isCatchingUp() || table.isEveryQuorumLossy()) {
       silenceHoldEndNanos = nowNanos;
     } else if (leader.isSilent()) {
       silenceHoldEndNanos = nowNanos + Timeouts.SILENCE_HOLD_NANOS;
@@ -136,7 +138,7 @@ final class HealthPolicy {
   }
 
   /** {@code ownReport} is the last that this server has sent. */
-  HealthView createView(HealthReport ownReport, boolean isSaturated, AdaptiveTimeouts timeouts) {
+  HealthView createView(HealthReport ownReport, AdaptiveTimeouts timeouts) {
     List<Integer> unresponsiveIds = new ArrayList<>();
     List<Integer> faultyIds = new ArrayList<>();
     for (PeerHealth peer : table.getPeers()) {
@@ -144,7 +146,6 @@ final class HealthPolicy {
         unresponsiveIds.add(peer.id);
       }
       if (isStuck(peer.report, timeouts)
-          || (isReportedSlow(peer.id) && exclusionLimit.permitsExclusion(peer.id))
           || table.isSharedByMajority(
               silentIds.contains(peer.id),
               other -> other.report.getSilentServerIdsList().contains(peer.id))) {
@@ -154,7 +155,6 @@ final class HealthPolicy {
     return new HealthView(
         exclusion.isExcluded(),
         table.isIsolated(),
-        isSaturated,
         unresponsiveIds,
         slowIds,
         faultyIds,
@@ -176,8 +176,7 @@ final class HealthPolicy {
           && (peer == null || !peer.isSilent())
           && !isStuck(report, timeouts)
           && !report.getIsExcluded()
-          && !isReportedSlow(member.getId())
-          && !table.hasLossyLinks(member.getId(), leaderId)) {
+          && !isReportedSlow(member.getId())) {
         candidates.add(new Candidate(member.getId(), report));
       }
     }

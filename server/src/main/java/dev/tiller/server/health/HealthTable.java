@@ -5,8 +5,7 @@ import dev.tiller.core.model.Members;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
-import dev.tiller.server.health.NetworkLoss.Link;
-import dev.tiller.server.health.PeerHealth.Cause;
+import dev.tiller.server.health.LossyLinks.Link;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,39 +21,21 @@ import org.jspecify.annotations.Nullable;
  * that completes a quorum, so a cluster that is slow as a whole has no slow server.
  */
 final class HealthTable {
-  private static final int DELAY_RATIO = 4;
-  private static final int SLOWDOWN_RATIO = 3;
-  private static final int LOSS_RATIO = 4;
-  private static final int PAUSE_RATIO = 3;
-
-  /** TCP also retransmits some segments that were not lost, as probes. */
-  private static final double MIN_LOSS = 0.04;
-
-  /** The leader's busy links show a common loss sooner than idle ones, and several times higher. */
-  private static final double MIN_LOSS_ON_LOSSY_NETWORK = 0.25;
-
-  /** Applies while {@link NetworkLoss#isAmbiguous} holds. */
-  private static final double MIN_AMBIGUOUS_LOSS = 0.12;
-
-  /** The shortest timeout for silence while the leader replicates large commands. */
-  private static final long SATURATED_SUSPICION_NANOS = 3 * Timeouts.SUSPICION_NANOS;
+  private static final int PAUSE_RATIO = 2;
 
   private final int serverId;
   private final Map<Integer, PeerHealth> peers = new TreeMap<>();
-  private final NetworkLoss networkLoss;
   private List<Member> members = List.of();
   private List<PeerHealth> voters = List.of();
   private List<Integer> voterIds = List.of();
-  private List<Link> lossyLinks = List.of();
-  private boolean isLossAmbiguous;
-  private boolean isSaturated;
+  private LossyLinks lossyLinks = new LossyLinks(List.of());
   private int quorumRank;
   private long updatedNanos;
+  private long lastTickGapNanos;
   private long isolatedNanos;
 
   HealthTable(int serverId, long nowNanos) {
     this.serverId = serverId;
-    networkLoss = new NetworkLoss(nowNanos);
     updatedNanos = nowNanos;
     isolatedNanos = nowNanos;
   }
@@ -103,35 +84,9 @@ final class HealthTable {
     return updatedNanos - isolatedNanos < Timeouts.CATCH_UP_NANOS;
   }
 
-  /** Returns whether more than a minority loses packets, so that any link may stall. */
-  boolean isNetworkLossy() {
-    return networkLoss.isLossy(updatedNanos);
-  }
-
-  /** While the leader replicates large commands, no delay or loss on a link shows a fault. */
-  void setSaturated(boolean isSaturated) {
-    this.isSaturated = isSaturated;
-  }
-
-  /** See {@link NetworkLoss#isAmbiguous}. */
-  boolean isLossAmbiguous() {
-    return isLossAmbiguous;
-  }
-
-  /**
-   * Returns whether {@code id} has lossy links with more voters than may be faulty beside {@code
-   * leaderId}. That shows before its loss ratio does.
-   */
-  boolean hasLossyLinks(int id, int leaderId) {
-    return !isNetworkLossy()
-        && id != leaderId
-        && voterIds.stream()
-                .filter(otherId -> otherId != leaderId)
-                .filter(otherId ->
-                    lossyLinks.contains(new Link(id, otherId))
-                        || lossyLinks.contains(new Link(otherId, id)))
-                .count()
-            >= Math.max(2, getMinorityCount());
+  /** Returns whether every quorum has a link that has just lost a packet. */
+  boolean isEveryQuorumLossy() {
+    return !lossyLinks.isExplainedBy(getMinorityCount());
   }
 
   int getVoterCount() {
@@ -142,7 +97,7 @@ final class HealthTable {
   List<HealthReport> listVoterReports(HealthReport ownReport) {
     return Stream.concat(
             voterIds.contains(serverId) ? Stream.of(ownReport) : Stream.empty(),
-            voters.stream().filter(peer -> !peer.isSilent()).map(peer -> peer.report))
+            streamHeardVoters().map(peer -> peer.report))
         .toList();
   }
 
@@ -150,7 +105,7 @@ final class HealthTable {
     return (voterIds.size() - 1) / 2;
   }
 
-  private List<Link> listLossyLinks() {
+  private LossyLinks listLossyLinks() {
     List<Link> links = new ArrayList<>();
     for (PeerHealth peer : voters) {
       if (peer.loss.hasRecentLoss(updatedNanos) && voterIds.contains(serverId)) {
@@ -162,23 +117,17 @@ final class HealthTable {
         }
       }
     }
-    return links;
+    return new LossyLinks(links);
   }
 
   /** Returns the value of the peer that completes a quorum, or infinity if too few are heard. */
   double selectQuorumValue(ToDoubleFunction<PeerHealth> getValue) {
-    double[] values =
-        voters.stream().filter(peer -> !peer.isSilent()).mapToDouble(getValue).sorted().toArray();
+    double[] values = streamHeardVoters().mapToDouble(getValue).sorted().toArray();
     return quorumRank < values.length ? values[quorumRank] : Double.POSITIVE_INFINITY;
   }
 
-  /** Returns 0 if no voter is heard. */
-  long findMinRoundTripNanos() {
-    return voters.stream()
-        .filter(peer -> !peer.isSilent())
-        .mapToLong(PeerHealth::getRoundTripNanos)
-        .min()
-        .orElse(0);
+  private Stream<PeerHealth> streamHeardVoters() {
+    return voters.stream().filter(peer -> !peer.isSilent());
   }
 
   /** A gap of more than two ticks since the last update is this server's pause, not a silence. */
@@ -186,140 +135,40 @@ final class HealthTable {
     return Math.max(0, nowNanos - updatedNanos - 2 * Timeouts.TICK_NANOS);
   }
 
+  /** Returns for how long a message that arrives now may have waited for this thread. */
+  long computeWaitNanos(long nowNanos) {
+    return Math.max(0, Math.max(nowNanos - updatedNanos, lastTickGapNanos) - Timeouts.TICK_NANOS);
+  }
+
   /** Call it at each tick. */
   void updateFindings(int leaderId, AdaptiveTimeouts timeouts, long nowNanos) {
     long pauseNanos = computePauseNanos(nowNanos);
+    lastTickGapNanos = nowNanos - updatedNanos;
     updatedNanos = nowNanos;
     lossyLinks = listLossyLinks();
-    networkLoss.recordLinks(lossyLinks, getMinorityCount(), nowNanos);
-    isLossAmbiguous = NetworkLoss.isAmbiguous(lossyLinks, leaderId);
-    long minSilenceNanos = Math.max(getMinSilenceNanos(), PAUSE_RATIO * timeouts.pauseNanos());
+    long minSilenceNanos = Math.max(Timeouts.SUSPICION_NANOS, PAUSE_RATIO * timeouts.pauseNanos());
     boolean hearsNoVoter =
         voters.size() > 1
             && voters.stream()
                 .allMatch(peer -> peer.getSilentNanos(nowNanos) - pauseNanos >= minSilenceNanos);
     for (PeerHealth peer : peers.values()) {
       boolean isCorroborated =
-          (hearsNoVoter
-                  || voters.stream()
-                      .anyMatch(other -> !other.isSilent() && other.reportsFaulty(peer.id)))
-              && !isNetworkLossy();
+          hearsNoVoter || streamHeardVoters().anyMatch(other -> other.reportsFaulty(peer.id));
       peer.updateSilence(pauseNanos, minSilenceNanos, isCorroborated, nowNanos);
     }
     isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
-    double quorumLossRatio = selectQuorumValue(PeerHealth::getLossRatio);
-    long stuckNanos = timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS);
-    var limits =
-        new Limits(
-            isSaturated,
-            isCatchingUp() || isNetworkLossy(),
-            Math.max(
-                (double) Math.max(Timeouts.SLOW_DELAY_NANOS, DELAY_RATIO * timeouts.pauseNanos()),
-                DELAY_RATIO * selectQuorumValue(peer -> (double) peer.getDelayNanos())),
-            stuckNanos,
-            computeSlowdownLimit(stuckNanos),
-            computeLossLimit(quorumLossRatio),
-            computeLossLimit(Math.min(quorumLossRatio, findBestFollowerLossRatio(leaderId))),
-            isSharedByMajority(true, peer -> !peer.report.getIsIsolated()));
+    // After an outage, this server's links carry the entries that it has missed.
+    long minLimitNanos =
+        Math.max((isCatchingUp() ? 2 : 1) * Timeouts.SLOW_DELAY_NANOS, timeouts.pauseNanos() / 2);
     for (PeerHealth peer : peers.values()) {
-      boolean isLeader = peer.id == leaderId;
-      // Beside a faulty follower, the verdict would wait for the link that has lost the least.
-      boolean isCorroborated =
-          isLeader
-              && !isNetworkLossy()
-              && !isLossAmbiguous
-              && isSharedByMajority(true, other -> other.reportsFaulty(leaderId));
-      peer.updateScore(limits.findExceeded(peer, isLeader, isCorroborated), isLeader, nowNanos);
-    }
-  }
-
-  /**
-   * An idle thread has too little work to show its slowdown. So once a majority's stalls have
-   * lengthened {@code stuckNanos}, a busy server is compared by its stalls alone.
-   */
-  private double computeSlowdownLimit(long stuckNanos) {
-    return stuckNanos > Timeouts.REPLICA_STALL_NANOS
-        ? Double.POSITIVE_INFINITY
-        : SLOWDOWN_RATIO * selectQuorumValue(PeerHealth::getSlowdown);
-  }
-
-  private double computeLossLimit(double referenceRatio) {
-    return Math.max(getMinLossRatio(), LOSS_RATIO * referenceRatio);
-  }
-
-  /**
-   * Returns the loss on this server's best link to a follower, or infinity unless a voter is
-   * silent. Beside a silent voter, the link to a lossy leader may be the one that completes a
-   * quorum.
-   */
-  private double findBestFollowerLossRatio(int leaderId) {
-    if (voters.stream().noneMatch(peer -> peer.isSilent() && peer.id != leaderId)) {
-      return Double.POSITIVE_INFINITY;
-    }
-    return voters.stream()
-        .filter(peer -> !peer.isSilent() && peer.id != leaderId)
-        .mapToDouble(peer -> peer.loss.getLossRatio())
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
-  }
-
-  private long getMinSilenceNanos() {
-    if (isSaturated) {
-      return SATURATED_SUSPICION_NANOS;
-    }
-    return isNetworkLossy() ? Timeouts.LOSSY_SUSPICION_NANOS : Timeouts.SUSPICION_NANOS;
-  }
-
-  private double getMinLossRatio() {
-    if (isNetworkLossy()) {
-      return MIN_LOSS_ON_LOSSY_NETWORK;
-    }
-    return isLossAmbiguous ? MIN_AMBIGUOUS_LOSS : MIN_LOSS;
-  }
-
-  private record Limits(
-      boolean isSaturated,
-      boolean areOwnLinksDelayed,
-      double delayNanos,
-      long stuckNanos,
-      double slowdown,
-      double lossRatio,
-      double leaderLossRatio,
-      boolean isMajorityConnected) {
-    @Nullable Cause findExceeded(PeerHealth peer, boolean isLeader, boolean isCorroborated) {
-      // The estimate of an idle link is noisy, so a lossy peer must fall well below the limit.
-      double lossLimit = isLeader ? leaderLossRatio : lossRatio;
-      boolean wasLossy = peer.findSlownessCause() == Cause.PACKET_LOSS;
-      if (!isSaturated
-          && peer.getLossRatio() > (wasLossy || isCorroborated ? lossLimit / 2 : lossLimit)) {
-        return Cause.PACKET_LOSS;
-      }
-      if (peer.report.getIsIsolated() && isMajorityConnected) {
-        return Cause.ISOLATION;
-      }
-      // A follower whose replica thread is stuck lags, and leaves service for that.
-      if (isLeader && peer.report.getReplicaStallNanos() > stuckNanos) {
-        return Cause.STUCK_REPLICA;
-      }
-      if (peer.report.getUptimeNanos() < Timeouts.WARM_UP_NANOS) {
-        return null;
-      }
-      // Missed entries and retransmissions rarely delay the peer's best link too.
-      long minDelayNanos = peer.report.getMinRoundTripNanos() + peer.report.getWriteNanos();
-      double limitNanos =
-          areOwnLinksDelayed && (double) minDelayNanos <= delayNanos
-              ? Math.max(delayNanos, (double) Timeouts.RESPONSIVE_NANOS)
-              : delayNanos;
-      long roundTripNanos = isSaturated ? 0 : peer.getRoundTripNanos();
-      if ((double) roundTripNanos > limitNanos) {
-        return Cause.NETWORK_DELAY;
-      }
-      if (peer.getSlowdown() > slowdown) {
-        return Cause.PROCESSOR;
-      }
-      return (double) (roundTripNanos + peer.report.getWriteNanos()) > limitNanos
-          ? Cause.DISK
-          : null;
+      var limits =
+          ProbeLimits.create(
+              streamHeardVoters().filter(other -> other.id != peer.id).toList(),
+              quorumRank,
+              minLimitNanos,
+              !lossyLinks.removeServer(peer.id).links().isEmpty(),
+              timeouts);
+      peer.updateScore(limits, peer.id == leaderId, lastTickGapNanos - pauseNanos);
     }
   }
 }

@@ -8,16 +8,14 @@ import java.util.List;
  *
  * @param isExcluded whether this server is out of service because a majority finds it slow
  * @param isIsolated whether it finds a majority of the voters silent
- * @param isSaturated whether the links carry a large transfer
  * @param silentIds the peers that this server finds silent, or whose replica thread is stuck
  * @param slowIds the peers that this server finds slow
- * @param faultyIds the peers that a majority finds silent or slow, or that report being stuck
+ * @param faultyIds the peers that a majority finds silent, or that report being stuck
  * @param successorIds the voters that are not silent, slow or stuck, with the best leader first
  */
 public record HealthView(
     boolean isExcluded,
     boolean isIsolated,
-    boolean isSaturated,
     List<Integer> silentIds,
     List<Integer> slowIds,
     List<Integer> faultyIds,
@@ -25,12 +23,5 @@ public record HealthView(
     AdaptiveTimeouts timeouts) {
   static final HealthView INITIAL =
       new HealthView(
-          false,
-          false,
-          false,
-          List.of(),
-          List.of(),
-          List.of(),
-          List.of(),
-          AdaptiveTimeouts.MINIMUM);
+          false, false, List.of(), List.of(), List.of(), List.of(), AdaptiveTimeouts.MINIMUM);
 }

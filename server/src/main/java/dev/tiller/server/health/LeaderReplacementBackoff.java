@@ -1,7 +1,6 @@
 package dev.tiller.server.health;
 
 import dev.tiller.server.config.Timeouts;
-import dev.tiller.server.health.PeerHealth.Cause;
 
 /**
  * Counts the leaders in a row that were replaced while they seemed faulty. If the successor is no
@@ -47,16 +46,11 @@ final class LeaderReplacementBackoff {
   }
 
   /**
-   * Returns whether a leader that is slow for {@code cause} stays. One that may have failed
-   * together with its predecessor stays only for a cause that is typical of load.
+   * Returns whether a slow leader stays. Load makes a probe late, but rarely makes it fail, so
+   * after a failed probe the leader stays only if a faulty minority cannot explain that.
    */
-  boolean toleratesCause(Cause cause, int minorityCount, long nowNanos) {
-    boolean isTypicalOfLoad =
-        switch (cause) {
-          case NETWORK_DELAY, DISK, PROCESSOR -> true;
-          case PACKET_LOSS, ISOLATION, STUCK_REPLICA -> false;
-        };
-    return (isTypicalOfLoad ? replacedCount > 0 : haveReplacementsFailed(minorityCount))
+  boolean toleratesLeader(boolean hasProbeFailed, int minorityCount, long nowNanos) {
+    return (hasProbeFailed ? haveReplacementsFailed(minorityCount) : replacedCount > 0)
         && nowNanos - ledNanos
             < Timeouts.SLOW_SUCCESSOR_NANOS << (2 * Math.min(replacedCount - 1, MAX_EXPONENT));
   }

@@ -62,7 +62,7 @@ final class LossEstimator {
     lossRatio += ((double) lossCount - (double) totalCount * lossRatio) / WINDOW_SEGMENT_COUNT;
   }
 
-  /** Disregards the losses since the last sample, which congestion has caused. */
+  /** Disregards the losses since the last sample. */
   void skipSample(LinkStatistics current) {
     previous = current;
   }

@@ -1,61 +1,65 @@
 package dev.tiller.server.health;
 
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.LargeTransfer;
 import dev.tiller.protocol.wire.StatusEcho;
 import dev.tiller.server.config.Timeouts;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** One row of the {@link HealthTable}: what this server measures of a peer, and its last report. */
 final class PeerHealth {
-  /** The score rises if more than a third of the samples are slow. */
-  private static final int SLOW_SAMPLE_WEIGHT = 2;
+  /** The score is the time for which probes were late, weighted by their excess over the limit. */
+  private static final long SLOW_SCORE = 5 * Timeouts.STATUS_INTERVAL_NANOS;
 
-  private static final int SLOW_SCORE = SLOW_SAMPLE_WEIGHT * Timeouts.SLOW_SAMPLE_COUNT;
-  private static final int MAX_SCORE = SLOW_SCORE * 3 / 2;
+  /** So slowness, however severe, must last for half of {@link #SLOW_SCORE}. */
+  private static final double MAX_EXCESS = 2;
 
-  /** Why a peer is slow. */
-  enum Cause {
-    NETWORK_DELAY(2),
-    PACKET_LOSS(2),
-    /** It hears from no majority. */
-    ISOLATION(2),
-    /** A disk counts less, because a quorum commits without it. */
-    DISK(1),
-    PROCESSOR(2),
-    STUCK_REPLICA(2);
+  /** The reports of 5 s. */
+  private static final int MAX_REMEMBERED_REPORT_COUNT = 256;
 
-    private final int leaderWeight;
+  /** The leader's own write counts as at most this many limits, as a quorum commits without it. */
+  private static final double MAX_LEADER_WRITE_RATIO = 1.5;
 
-    Cause(int leaderWeight) {
-      this.leaderWeight = leaderWeight;
-    }
-  }
+  /** A round trip that stays longer becomes the peer's distance at 1 ms a second. */
+  private static final int DISTANCE_TIME_RATIO = 1_000;
 
   final int id;
   final LossEstimator loss;
   HealthReport report = HealthReport.getDefaultInstance();
 
+  private final SequencedSet<Long> receivedSentNanos = new LinkedHashSet<>();
   private @Nullable LargeTransfer transfer;
   private long reportNanos;
+  private long reportWaitNanos;
   private long heardNanos;
   private boolean isSilent = true;
   private final RecentMaximum worstGap;
+  private final RecentMaximum worstWrite;
+  private long worstWriteNanos;
   private long roundTripNanos;
-  private boolean hasNewSample;
-  private int slowScore;
+  // The part of roundTripNanos that the two consensus threads may have added.
+  private long waitNanos;
+  private long distanceNanos = Timeouts.RESPONSIVE_NANOS;
+  private long slowScore;
   // When the last report arrived that left the score at 0.
   private long healthyNanos;
-  private Cause cause = Cause.NETWORK_DELAY;
+  private boolean hasProbeFailed;
+  private String slownessCause = "";
 
   PeerHealth(int id, long nowNanos) {
     this.id = id;
     loss = new LossEstimator(nowNanos);
-    worstGap = new RecentMaximum(Timeouts.MAX_SILENCE_NANOS / 2, nowNanos);
+    worstGap =
+        new RecentMaximum(Timeouts.MAX_SILENCE_NANOS / 2, Timeouts.HALF_LIFE_NANOS, nowNanos);
+    worstWrite = new RecentMaximum(Timeouts.STALL_NANOS, Timeouts.NOISE_HALF_LIFE_NANOS, nowNanos);
     // Covers interpreted code.
     worstGap.addSample(Timeouts.MAX_SILENCE_NANOS, nowNanos);
     heardNanos = nowNanos;
     healthyNanos = nowNanos;
+    reportNanos = nowNanos;
   }
 
   boolean isSilent() {
@@ -73,9 +77,17 @@ final class PeerHealth {
         : Math.max(nowNanos - healthyNanos, report.getReplicaStallNanos());
   }
 
-  /** Returns null unless the peer is slow. */
-  @Nullable Cause findSlownessCause() {
-    return slowScore >= SLOW_SCORE ? cause : null;
+  boolean isSlow() {
+    return slowScore >= SLOW_SCORE;
+  }
+
+  /** Returns whether the last slow probe found the peer stuck, isolated or lossy. */
+  boolean hasProbeFailed() {
+    return hasProbeFailed;
+  }
+
+  String describeFault() {
+    return isSlow() ? slownessCause : "silence";
   }
 
   /** Returns whether this peer's last report lists {@code serverId} as silent or slow. */
@@ -88,17 +100,27 @@ final class PeerHealth {
     return roundTripNanos;
   }
 
-  long getDelayNanos() {
-    return roundTripNanos + report.getWriteNanos();
-  }
-
-  double getSlowdown() {
-    return Math.max(1, report.getThreadSlowdown());
+  long getWorstWriteNanos() {
+    return worstWriteNanos;
   }
 
   /** Only the sender sees a loss, so this combines the two directions. */
   double getLossRatio() {
     return Math.max(loss.getLossRatio(), report.getQuorumLossRatio());
+  }
+
+  /** Returns the latest probe, less {@code discountNanos} of its round trip. */
+  Probe createProbe(long discountNanos) {
+    return Probe.create(roundTripNanos - discountNanos, report);
+  }
+
+  /** A paused machine acknowledges nothing, and only the rule for silence judges that. */
+  void recordLinkStatistics(LinkStatistics statistics, long nowNanos) {
+    if (getSilentNanos(nowNanos) >= Timeouts.PAUSE_NANOS) {
+      loss.skipSample(statistics);
+    } else {
+      loss.recordSample(statistics, nowNanos);
+    }
   }
 
   void recordMessage(long nowNanos) {
@@ -107,45 +129,51 @@ final class PeerHealth {
     isSilent = false;
   }
 
-  /** Records that data arrived at {@code receivedNanos}, although its message may be incomplete. */
-  void recordData(long receivedNanos) {
-    if (receivedNanos - heardNanos > 0) {
-      recordMessage(receivedNanos);
-    }
-  }
-
   void recordTransfer(LargeTransfer newTransfer) {
     transfer = newTransfer;
   }
 
-  /** The peer's own clock ends a transfer, because its reports wait behind the same entries. */
-  boolean isTransferring(long nowNanos) {
-    return transfer != null
-        && report.getSentNanos() - transfer.getEndNanos() < 0
-        && Math.max(roundTripNanos, nowNanos - reportNanos) <= transfer.getMaxDelayNanos();
+  boolean isTransferring() {
+    return transfer != null && report.getSentNanos() - transfer.getEndNanos() < 0;
   }
 
   void recordDisconnection() {
     transfer = null;
+    distanceNanos = Timeouts.RESPONSIVE_NANOS;
     isSilent = true;
   }
 
-  void recordReport(HealthReport newReport, int selfId, long nowNanos) {
-    report = newReport;
-    reportNanos = nowNanos;
-    for (StatusEcho echo : report.getEchoesList()) {
+  /**
+   * Ignores the second copy of a report, which may have waited behind entries.
+   *
+   * @param ownWaitNanos for how long the report may have waited for this server's thread
+   */
+  void recordReport(HealthReport newReport, int selfId, long ownWaitNanos, long nowNanos) {
+    if (!receivedSentNanos.add(newReport.getSentNanos())) {
+      return;
+    } else if (receivedSentNanos.size() > MAX_REMEMBERED_REPORT_COUNT) {
+      receivedSentNanos.removeFirst();
+    }
+    for (StatusEcho echo : newReport.getEchoesList()) {
       if (echo.getServerId() == selfId) {
-        long sampleNanos = Math.max(0, nowNanos - echo.getSentNanos());
-        roundTripNanos = hasNewSample ? Math.max(roundTripNanos, sampleNanos) : sampleNanos;
-        hasNewSample = true;
+        roundTripNanos = Math.max(0, nowNanos - echo.getSentNanos());
+        waitNanos = ownWaitNanos + echo.getWaitNanos();
+        distanceNanos =
+            Math.min(
+                roundTripNanos, distanceNanos + (nowNanos - reportNanos) / DISTANCE_TIME_RATIO);
       }
     }
+    report = newReport;
+    worstWriteNanos = worstWrite.addSample(report.getWriteNanos(), nowNanos);
+    reportNanos = nowNanos;
+    reportWaitNanos = ownWaitNanos;
   }
 
   StatusEcho createEcho(long nowNanos) {
     return StatusEcho.newBuilder()
         .setServerId(id)
         .setSentNanos(report.getSentNanos() + (nowNanos - reportNanos))
+        .setWaitNanos(reportWaitNanos)
         .build();
   }
 
@@ -167,39 +195,51 @@ final class PeerHealth {
       // A peer that returns after an outage is judged anew.
       slowScore = 0;
       transfer = null;
+      distanceNanos = Timeouts.RESPONSIVE_NANOS;
       loss.clearRatio();
       report = HealthReport.getDefaultInstance();
     }
   }
 
   /**
-   * Takes at most one sample for each call, so the reports that waited during a pause count once.
-   *
-   * @param sampleCause null if the latest measurements are good
+   * Counts the latest probe for {@code elapsedNanos}. A follower's distance does not count, because
+   * it serves the workers and clients near it.
    */
-  void updateScore(@Nullable Cause sampleCause, boolean isLeader, long nowNanos) {
-    if (hasNewSample && sampleCause == null) {
-      slowScore = Math.max(0, slowScore - 1);
-    } else if (hasNewSample && sampleCause != null) {
-      cause = sampleCause;
-      slowScore =
-          Math.min(slowScore + (isLeader ? cause.leaderWeight : SLOW_SAMPLE_WEIGHT), MAX_SCORE);
+  void updateScore(ProbeLimits limits, boolean isLeader, long elapsedNanos) {
+    Probe probe = createProbe(waitNanos + (isLeader ? 0 : distanceNanos));
+    String failure = findFailure(limits, isLeader);
+    double excess =
+        failure != null
+            ? MAX_EXCESS
+            : limits.scoreFactor()
+                * Math.min(computeDelayRatio(probe, limits, isLeader) - 1, MAX_EXCESS);
+    if (excess > 0) {
+      hasProbeFailed = failure != null;
+      slownessCause = failure != null ? failure : probe.describeLargestPart();
     }
-    if (sampleCause == Cause.PACKET_LOSS) {
-      // The ratio already spans many samples, and the next report may be a retransmission away.
-      cause = sampleCause;
-      slowScore = Math.max(slowScore, SLOW_SCORE);
+    slowScore = Math.clamp(slowScore + (long) (excess * elapsedNanos), 0, SLOW_SCORE * 3 / 2);
+    healthyNanos = slowScore == 0 ? reportNanos : healthyNanos;
+  }
+
+  /** Returns why a request might not pass the peer at all, or null. */
+  private @Nullable String findFailure(ProbeLimits limits, boolean isLeader) {
+    // A follower whose replica thread is stuck lags, and leaves service for that.
+    if (isLeader && report.getReplicaStallNanos() > limits.stuckNanos()) {
+      return "stuck_replica";
     }
-    if (isLeader
-        && sampleCause == Cause.NETWORK_DELAY
-        && slowScore >= SLOW_SCORE / 2
-        && roundTripNanos + getSilentNanos(nowNanos) >= Timeouts.SUSPICION_NANOS) {
-      // On a link that is slow and congested, the remaining samples wait behind large entries.
-      slowScore = Math.max(slowScore, SLOW_SCORE);
+    if (report.getIsIsolated()) {
+      return "isolation";
     }
-    if (hasNewSample && slowScore == 0) {
-      healthyNanos = reportNanos;
+    return getLossRatio() > limits.lossRatio() ? "packet_loss" : null;
+  }
+
+  private double computeDelayRatio(Probe probe, ProbeLimits limits, boolean isLeader) {
+    if (report.getUptimeNanos() < Timeouts.WARM_UP_NANOS) {
+      return 0;
     }
-    hasNewSample = false;
+    double writeRatio =
+        (double) Math.max(0, probe.writeNanos() - limits.usualWriteNanos()) / limits.delayNanos();
+    return (double) (probe.networkNanos() + probe.threadNanos()) / limits.delayNanos()
+        + (isLeader ? Math.min(writeRatio, MAX_LEADER_WRITE_RATIO) : writeRatio);
   }
 }

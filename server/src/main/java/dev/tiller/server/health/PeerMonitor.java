@@ -1,7 +1,6 @@
 package dev.tiller.server.health;
 
 import dev.tiller.core.model.Member;
-import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.config.AdaptiveTimeouts;
@@ -11,7 +10,6 @@ import dev.tiller.server.health.FailoverTimer.Detection;
 import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
 import dev.tiller.server.node.LeaderStallDetector;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Exchanges health reports, and carries out the {@link HealthPolicy}. It runs on the consensus
  * thread, which receives the peers' messages, so no measurement waits for the replica thread. See
- * journal/health-table.md.
+ * journal/one-probe.md.
  */
 public final class PeerMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
@@ -38,8 +36,9 @@ public final class PeerMonitor {
   private HealthReport sentReport = HealthReport.getDefaultInstance();
   private long sampledNanos;
   private double quorumDelayNanos;
-  private long saturatedTerm;
-  private long saturationEndNanos;
+  private long tickNanos;
+  // The time since the replica thread ran its timers, less the pauses of the whole process.
+  private long replicaIdleNanos;
   private long rejectedTerm;
   private long rejectedNanos;
   // The leader of rejectedTerm, if it was silent then and has not been heard since; otherwise 0.
@@ -58,8 +57,8 @@ public final class PeerMonitor {
     this.context = context;
     startNanos = context.readNanos();
     sampledNanos = startNanos;
+    tickNanos = startNanos;
     ownTransferEndNanos = startNanos;
-    saturationEndNanos = startNanos;
     table = new HealthTable(context.serverId(), startNanos);
     exclusionLimit =
         new ExclusionLimit(
@@ -114,7 +113,8 @@ public final class PeerMonitor {
       recordLeaderReturn(nowNanos);
     }
     if (message.hasHealth()) {
-      peer.recordReport(message.getHealth(), context.serverId(), nowNanos);
+      peer.recordReport(
+          message.getHealth(), context.serverId(), table.computeWaitNanos(nowNanos), nowNanos);
       // The sender's request for a pre-vote may be the next message.
       rejectLeaderIfFaulty(nowNanos);
     } else if (message.hasLargeTransfer()) {
@@ -164,26 +164,26 @@ public final class PeerMonitor {
         !sentReport.hasSentNanos()
             || hasElapsed(sentReport.getSentNanos(), intervalNanos, nowNanos);
     PeerHealth leader = table.findPeer(log.leaderId());
-    boolean isSaturated = updateSaturation(log, leader, nowNanos);
-    table.setSaturated(isSaturated);
     if (hasElapsed(sampledNanos, Timeouts.LEADER_REPORT_INTERVAL_NANOS, nowNanos)) {
       sampledNanos = nowNanos;
-      sampleLinks(log, isSaturated, nowNanos);
+      sampleLinks(log, nowNanos);
     }
-    boolean wasNetworkLossy = table.isNetworkLossy();
     HealthReport.Builder report = HealthReport.newBuilder();
     ReplicaSample sample = replica;
-    long replicaIdleNanos = nowNanos - sample.nanos();
-    delays.describeOwnDelays(report, table.computePauseNanos(nowNanos), replicaIdleNanos, nowNanos);
+    long pauseNanos = table.computePauseNanos(nowNanos);
+    replicaIdleNanos =
+        Math.min(nowNanos - sample.nanos(), replicaIdleNanos + nowNanos - tickNanos - pauseNanos);
+    tickNanos = nowNanos;
+    delays.describeOwnDelays(report, pauseNanos, replicaIdleNanos, nowNanos);
+    boolean isTransferring =
+        leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring();
     AdaptiveTimeouts timeouts =
-        delays.computeTimeouts(sentReport, policy.haveReplacementsFailed(), nowNanos);
+        delays.computeTimeouts(
+            sentReport, isTransferring, policy.haveReplacementsFailed(), nowNanos);
     context.getLog().setTimeouts(timeouts);
     table.updateFindings(log.leaderId(), timeouts, nowNanos);
-    if (table.isNetworkLossy() != wasNetworkLossy) {
-      LOG.info(
-          "packet loss among a majority of the voters has {}", wasNetworkLossy ? "ended" : "begun");
-    }
-    if (isSaturated && leader != null && !leader.isSilent()) {
+    // Heartbeats can wait behind entries, and this table knows the pauses of the cluster.
+    if (leader != null && !leader.isSilent() && leader.report.getLedTerm() == log.term()) {
       context.getLog().recordLeaderActivity(log.term());
     }
     boolean isLeaderStalled =
@@ -207,23 +207,11 @@ public final class PeerMonitor {
       sendReport(report, log, nowNanos);
     }
     HealthView previous = view;
-    view = policy.createView(sentReport, isSaturated, timeouts);
+    view = policy.createView(sentReport, timeouts);
     if (!view.successorIds().equals(previous.successorIds())) {
       context.getLog().setCampaignOrder(view.successorIds());
     }
     rejectLeaderIfFaulty(nowNanos);
-  }
-
-  /**
-   * A successor must first replicate what its predecessor was sending, and announces none of it.
-   */
-  private boolean updateSaturation(LogStatus log, @Nullable PeerHealth leader, long nowNanos) {
-    if (leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring(nowNanos)) {
-      saturatedTerm = log.term();
-      saturationEndNanos = nowNanos + Timeouts.CATCH_UP_NANOS;
-      return true;
-    }
-    return log.term() > saturatedTerm && nowNanos - saturationEndNanos < 0;
   }
 
   /** Rounds to the nearest tick. */
@@ -231,15 +219,9 @@ public final class PeerMonitor {
     return nowNanos - sinceNanos > intervalNanos - Timeouts.TICK_NANOS / 2;
   }
 
-  private void sampleLinks(LogStatus log, boolean isSaturated, long nowNanos) {
+  private void sampleLinks(LogStatus log, long nowNanos) {
     for (PeerHealth peer : table.getPeers()) {
-      LinkStatistics statistics = context.environment().readLinkStatistics(peer.id);
-      if (isSaturated) {
-        peer.loss.skipSample(statistics);
-        peer.recordData(nowNanos - TimeUnit.MILLISECONDS.toNanos(statistics.receiveIdleMillis()));
-      } else {
-        peer.loss.recordSample(statistics, nowNanos);
-      }
+      peer.recordLinkStatistics(context.environment().readLinkStatistics(peer.id), nowNanos);
     }
     boolean isSoleVoter = table.isSharedByMajority(true, _ -> false);
     double roundTripNanos =
@@ -261,10 +243,10 @@ public final class PeerMonitor {
         .setSentNanos(nowNanos)
         .setWriteNanos(getWriteNanos(log))
         .setThreadSlowdown((float) sample.slowdown())
-        .setReplicaStallNanos(nowNanos - sample.nanos())
+        .setReplicaStallNanos(replicaIdleNanos)
         .setQuorumLossRatio(Double.isFinite(lossRatio) ? (float) lossRatio : 0)
         .setQuorumDelayNanos((long) quorumDelayNanos)
-        .setMinRoundTripNanos(table.findMinRoundTripNanos())
+        .setLedTerm(log.leaderId() == context.serverId() ? log.term() : 0)
         .setRejectedTerm(policy.shouldReplaceLeader(log.leaderId()) ? log.term() : 0)
         .setUptimeNanos(nowNanos - startNanos)
         .setIsUnfitToLead(!sample.isFitToLead() || log.isDeprioritized());
@@ -287,8 +269,8 @@ public final class PeerMonitor {
     }
     context.getLog().rejectLeader(log.term());
     PeerHealth leader = Objects.requireNonNull(table.findPeer(log.leaderId()));
-    String cause = Objects.toString(leader.findSlownessCause(), "SILENCE");
-    recordDetection(log.term(), leader, cause.toLowerCase(Locale.ROOT), nowNanos);
+    String cause = leader.describeFault();
+    recordDetection(log.term(), leader, cause, nowNanos);
     if (log.term() != rejectedTerm) {
       rejectedTerm = log.term();
       rejectedNanos = nowNanos;
@@ -296,7 +278,7 @@ public final class PeerMonitor {
       context.counters().leaderRejections.increment();
       LOG.warn(
           "a majority finds the leader of term={} faulty: serverId={} cause={} silentMillis={}"
-              + " roundTripMillis={} writeMillis={} lossPercent={} slowdown={}",
+              + " roundTripMillis={} writeMillis={} lossPercent={} slowdown={} usualPauseMillis={}",
           rejectedTerm,
           leader.id,
           cause,
@@ -304,7 +286,8 @@ public final class PeerMonitor {
           leader.getRoundTripNanos() / 1_000_000,
           leader.report.getWriteNanos() / 1_000_000,
           Math.round(100 * leader.getLossRatio()),
-          Math.round(leader.getSlowdown()));
+          Math.round(leader.report.getThreadSlowdown()),
+          view.timeouts().pauseNanos() / 1_000_000);
     }
   }
 

@@ -1,22 +1,22 @@
 package dev.tiller.server.health;
 
-import dev.tiller.server.config.Timeouts;
-
-/** The longest of the recent durations. It halves in each {@link Timeouts#HALF_LIFE_NANOS}. */
+/** The longest of the recent durations. It halves in each {@code halfLifeNanos}. */
 final class RecentMaximum {
   private final long limitNanos;
+  private final long halfLifeNanos;
   private double maximumNanos;
   private long updatedNanos;
 
   /** A longer sample than {@code limitNanos} is an outage, and counts as that limit. */
-  RecentMaximum(long limitNanos, long nowNanos) {
+  RecentMaximum(long limitNanos, long halfLifeNanos, long nowNanos) {
+    this.halfLifeNanos = halfLifeNanos;
     this.limitNanos = limitNanos;
     updatedNanos = nowNanos;
   }
 
   /** Returns the maximum, which includes {@code sampleNanos}. */
   long addSample(long sampleNanos, long nowNanos) {
-    double halfLifeCount = (double) (nowNanos - updatedNanos) / Timeouts.HALF_LIFE_NANOS;
+    double halfLifeCount = (double) (nowNanos - updatedNanos) / halfLifeNanos;
     updatedNanos = nowNanos;
     maximumNanos =
         Math.max(

@@ -7,38 +7,50 @@ public final class SlowExclusion {
   public static final String REASON =
       "a majority of the voters finds its network, disk or processor slow";
 
-  private static final int MAX_BACKOFF_COUNT = 5;
+  /** Some servers are slow only under load, so after a relapse one must be healthy this long. */
+  private static final long RELAPSE_RECOVERY_NANOS = 32 * Timeouts.SLOW_RECOVERY_NANOS;
 
   /** An exclusion within this time of the previous one is a relapse. */
-  static final long RELAPSE_NANOS = Timeouts.SLOW_RECOVERY_NANOS << (MAX_BACKOFF_COUNT + 1);
+  static final long RELAPSE_NANOS = 2 * RELAPSE_RECOVERY_NANOS;
+
+  /** About the time that the other servers need to accept one more connection of a worker. */
+  private static final long NANOS_PER_WORKER = 100_000;
 
   private boolean isExcluded;
-  private boolean wasExcluded;
-  private int backoffCount;
+  private long recoveryNanos;
+  // The last time at which no majority reported this server.
+  private long unreportedNanos;
+  // The last time at which a majority reported it while it was excluded.
   private long reportedNanos;
 
   SlowExclusion(long nowNanos) {
-    reportedNanos = nowNanos;
+    unreportedNanos = nowNanos;
+    reportedNanos = nowNanos - RELAPSE_NANOS;
   }
 
   boolean isExcluded() {
     return isExcluded;
   }
 
-  /** {@code isPermitted} is the verdict of the {@link ExclusionLimit}. */
-  void updateExclusion(boolean isReportedSlow, boolean isPermitted, long nowNanos) {
+  /**
+   * Slowness must outlast an election, which may end it, and the move of the workers.
+   *
+   * @param isPermitted the verdict of the {@link ExclusionLimit}
+   */
+  void updateExclusion(
+      boolean isReportedSlow, boolean isPermitted, int workerCount, long nowNanos) {
+    unreportedNanos = isReportedSlow ? unreportedNanos : nowNanos;
     long healthyNanos = nowNanos - reportedNanos;
-    if (!isReportedSlow || !isPermitted) {
-      isExcluded &= isPermitted && healthyNanos < Timeouts.SLOW_RECOVERY_NANOS << backoffCount;
-      return;
-    }
-    if (!isExcluded) {
-      // Some servers are slow only under load, so each relapse doubles the time out of service.
-      boolean isRelapse = wasExcluded && healthyNanos < RELAPSE_NANOS;
-      backoffCount = isRelapse ? Math.min(backoffCount + 1, MAX_BACKOFF_COUNT) : 0;
+    if (isExcluded) {
+      reportedNanos = isReportedSlow ? nowNanos : reportedNanos;
+      isExcluded = isPermitted && healthyNanos < recoveryNanos;
+    } else if (isPermitted
+        && nowNanos - unreportedNanos
+            > 2 * Timeouts.SUSPICION_NANOS + workerCount * NANOS_PER_WORKER) {
       isExcluded = true;
-      wasExcluded = true;
+      reportedNanos = nowNanos;
+      recoveryNanos =
+          healthyNanos < RELAPSE_NANOS ? RELAPSE_RECOVERY_NANOS : Timeouts.SLOW_RECOVERY_NANOS;
     }
-    reportedNanos = nowNanos;
   }
 }

@@ -133,7 +133,10 @@ public final class PeerMesh implements AutoCloseable {
     };
   }
 
-  /** Thread-safe. */
+  /**
+   * Sends a health report on both connections, so that one copy passes the entries that are queued
+   * on the active one. Thread-safe.
+   */
   public void sendFrame(Peer peer, PeerFrame frame) {
     Link link = links.computeIfAbsent(new Endpoint(peer), Link::new);
     link.isUsed = true;
@@ -141,19 +144,17 @@ public final class PeerMesh implements AutoCloseable {
     if (channel != null) {
       channel.connection.sendMessage(frame);
     }
+    Channel standby = link.standby;
+    if (standby != null && frame.getMessage().hasHealth()) {
+      standby.connection.sendMessage(PeerFrame.newBuilder().setCopy(frame).build());
+    }
   }
 
   /** Returns the counts of the connection that {@link #sendFrame} uses. On the event loop. */
   public LinkStatistics readStatistics(Peer peer) {
     Link link = links.get(new Endpoint(peer));
     Channel channel = link == null ? null : link.active;
-    if (link == null || channel == null) {
-      return LinkStatistics.NONE;
-    }
-    LinkStatistics statistics = channel.connection.readStatistics();
-    return link.standby == null
-        ? statistics
-        : statistics.mergeReceipts(link.standby.connection.readStatistics());
+    return channel == null ? LinkStatistics.NONE : channel.connection.readStatistics();
   }
 
   @Override
@@ -166,7 +167,7 @@ public final class PeerMesh implements AutoCloseable {
     final Endpoint endpoint;
     volatile boolean isUsed;
     volatile @Nullable Channel active;
-    @Nullable Channel standby;
+    volatile @Nullable Channel standby;
     boolean hasOutbound;
     private long usedNanos = System.nanoTime();
     private long nextDialNanos = usedNanos;
@@ -392,6 +393,8 @@ public final class PeerMesh implements AutoCloseable {
       if (receiver != null && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
         link.recordFrame(this);
         receiver.onFrame(peer, frame);
+      } else if (receiver != null && frame.hasCopy()) {
+        receiver.onFrame(peer, frame.getCopy());
       }
     }
 

@@ -116,13 +116,12 @@ public final class LeaderStallDetector {
     if (previousChargedNanos < SHORT_LEASE_STALL_NANOS && chargedNanos >= SHORT_LEASE_STALL_NANOS) {
       hasShortLease = shortLeases.hasShortLeaseTask();
     }
-    // A large transfer delays all requests in order, and would do so under any successor.
-    boolean isDelayedByTransfer =
-        health.isSaturated()
-            && gateway.getUngrantedNanos() < SHORT_LEASE_STALL_NANOS
+    // Large entries delay all requests in order, and would do so under any successor.
+    boolean isDelayedInOrder =
+        gateway.getUngrantedNanos() < SHORT_LEASE_STALL_NANOS
             && batchNanos <= nowNanos - barriers.getPassedSentNanos();
     long baseNanos =
-        hasShortLease && !isDelayedByTransfer ? SHORT_LEASE_STALL_NANOS : Timeouts.STALL_NANOS;
+        hasShortLease && !isDelayedInOrder ? SHORT_LEASE_STALL_NANOS : Timeouts.STALL_NANOS;
     long progressNanos = computeTimeoutNanos(timeouts, baseNanos, nowNanos);
     boolean isOverdue =
         term == ledTerm && chargedNanos >= progressNanos && replica.getReloadReason() == null;

@@ -22,6 +22,7 @@ final class LogWriter {
   private boolean isWriting;
   private long startNanos;
   private long lastAppendNanos;
+  private long previousAppendNanos;
 
   LogWriter(
       SessionContext context, boolean isUnverifiedSoleVoter, Consumer<Action.Write> onCompleted) {
@@ -35,8 +36,9 @@ final class LogWriter {
     return isWriting ? nowNanos - startNanos : 0;
   }
 
+  /** A disk that stalls completes a second write quickly as each stall ends, so this spans two. */
   long getRecentWriteNanos(long nowNanos) {
-    return Math.max(lastAppendNanos, getStallNanos(nowNanos));
+    return Math.max(Math.max(previousAppendNanos, lastAppendNanos), getStallNanos(nowNanos));
   }
 
   void addWrite(Action.Write write) {
@@ -60,6 +62,7 @@ final class LogWriter {
           context.runOnConsensus(() -> {
             isWriting = false;
             if (write instanceof Action.AppendEntries) {
+              previousAppendNanos = lastAppendNanos;
               lastAppendNanos = context.readNanos() - startNanos;
             }
             onCompleted.accept(write);

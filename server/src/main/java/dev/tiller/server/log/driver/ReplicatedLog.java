@@ -50,8 +50,8 @@ public interface ReplicatedLog {
   void rejectLeader(long term);
 
   /**
-   * Restarts the election timeout, because the leader of {@code term} is still sending entries.
-   * Call it on the consensus thread.
+   * Restarts the election timeout, because the leader of {@code term} is alive. Its heartbeats may
+   * wait behind large entries. Call it on the consensus thread.
    */
   void recordLeaderActivity(long term);
 
@@ -100,7 +100,8 @@ public interface ReplicatedLog {
    * @param backlogEntryCount the committed entries that the listener has yet to receive
    * @param recoveryDetail empty if this server votes and acknowledges; otherwise what it waits for
    * @param diskStallMillis how long the oldest unfinished log write has taken, or 0
-   * @param recentWriteMillis the same, or the duration of the last append if that is more
+   * @param recentWriteMillis the same, or the duration of one of the last two appends if that is
+   *     more
    * @param forkedServerIds the servers whose history has diverged from this server's
    * @param hearsForkedLeader whether a leader of another epoch has just sent a request
    */

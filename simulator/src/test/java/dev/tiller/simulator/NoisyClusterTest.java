@@ -1,0 +1,133 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.MILLISECOND;
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Elections and exclusions that would not help. */
+class NoisyClusterTest extends DirectedTest {
+  private int leaderCount;
+
+  @BeforeEach
+  void startWarmCluster() {
+    startCluster(5, 4);
+    cluster.runFor(5 * SECOND);
+    requireAllLeases();
+    leaderCount = cluster.committedLog.getLeaderCount();
+  }
+
+  @Test
+  void slowSyncsOnEveryServerElectNoOne() {
+    Runnable undo = Noise.SLOW_SYNCS.inject(cluster);
+    // The first slow syncs can be the leader's.
+    var _ = NoisyRun.countDisruptions(cluster, 10 * SECOND);
+
+    assertThat(NoisyRun.countDisruptions(cluster, 60 * SECOND).electionCount()).isZero();
+    undo.run();
+  }
+
+  @Test
+  void leaderOutlastsAPauseThatAMajorityHasHadRepeatedly() {
+    Server leader = cluster.findLeader();
+    for (int count = 0; count < 2; count++) {
+      cluster.getFollowers().forEach(server -> pauseServers(List.of(server), 400 * MILLISECOND));
+    }
+    cluster.runFor(15 * SECOND);
+
+    pauseServers(List.of(leader), 400 * MILLISECOND);
+
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount);
+  }
+
+  @Test
+  void stuckLeaderIsReplacedPromptlyAfterOnePauseOfAMajority() {
+    pauseServers(cluster.getFollowers().subList(0, 3), 1_500 * MILLISECOND);
+    Server leader = cluster.findLeader();
+    Runnable resume = MinorityFault.STUCK_REPLICA.inject(cluster, leader);
+
+    awaitOtherLeader(leader, 500 * MILLISECOND);
+    resume.run();
+  }
+
+  /** Its machine acknowledges nothing meanwhile, which is no packet loss. */
+  @Test
+  void shortPauseOfTheLeadersMachineElectsNoOne() {
+    Server leader = cluster.findLeader();
+    for (int count = 0; count < 20; count++) {
+      cluster.events.scheduleAction(
+          count * 300L * MILLISECOND, () -> faults.pauseMachine(leader, 130 * MILLISECOND));
+    }
+
+    new ChangeLoad(cluster, 100).runLoad(500, 6 * SECOND);
+
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount);
+  }
+
+  /** Any leader's consensus thread would be as busy under that load. */
+  @Test
+  void leaderWhoseConsensusThreadIsSaturatedStays() {
+    for (int count = 0; count < 100; count++) {
+      Runnable resume = cluster.findLeader().getProcess().ioThread.pauseThread();
+      cluster.runFor(100 * MILLISECOND);
+      resume.run();
+      cluster.runFor(MILLISECOND);
+      assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount);
+    }
+  }
+
+  @Test
+  void serverThatIsSlowOnlyWhileItServesIsExcludedTwiceInAMinute() {
+    Server starved = getFollower();
+    starved.replicaSlowdown = () -> starved.isServing() ? 5 : 1;
+
+    assertThat(NoisyRun.countDisruptions(cluster, 60 * SECOND).exclusionCount()).isEqualTo(2);
+    starved.replicaSlowdown = () -> 1;
+  }
+
+  @Test
+  void distantServerServes() {
+    Server distant = getFollower();
+    distant.crashProcess(true);
+    Runnable undo = addDistance(distant);
+    distant.start();
+    cluster.runUntil("it serves", 5 * SECOND, distant::isServing);
+
+    for (int count = 0; count < 300; count++) {
+      cluster.runFor(100 * MILLISECOND);
+      assertThat(distant.isServing()).isTrue();
+    }
+    assertThat(measureStartNanos(distant, "job")).isLessThan(300 * MILLISECOND);
+    undo.run();
+  }
+
+  @Test
+  void distantLeaderIsReplacedAndServes() {
+    Server distant = cluster.findLeader();
+    Runnable undo = addDistance(distant);
+
+    awaitOtherLeader(distant, SECOND);
+    cluster.runFor(SECOND);
+    cluster.runUntil("the delay counts as distance", 60 * SECOND, distant::isServing);
+
+    assertThat(NoisyRun.countDisruptions(cluster, 20 * SECOND))
+        .isEqualTo(new NoisyRun.Result(0, 0));
+    undo.run();
+  }
+
+  private Runnable addDistance(Server server) {
+    List<Runnable> undos = new ArrayList<>();
+    undos.add(faults.impairPackets(List.of(server.id), faults.getServerIds(), 0, 40 * MILLISECOND));
+    undos.add(faults.impairPackets(faults.getServerIds(), List.of(server.id), 0, 40 * MILLISECOND));
+    return Faults.combineUndos(undos);
+  }
+
+  private void pauseServers(List<Server> servers, long durationNanos) {
+    servers.forEach(server -> faults.pauseMachine(server, durationNanos));
+    cluster.runFor(durationNanos + SECOND / 2);
+  }
+}
