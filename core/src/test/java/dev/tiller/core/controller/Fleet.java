@@ -86,9 +86,9 @@ final class Fleet {
     fixture.decideBatch(WorkerBatch.newBuilder().addRenewals(createSession(workerId)));
   }
 
-  /** Decides the command, but leaves the scheduling to the next call that settles. */
+  /** Leaves the scheduling, and in partitioned rounds the decision, to the next round. */
   void submitCommand(Command.Builder command) {
-    fixture.controller.decideCommand(command.build(), 1, fixture.getState().getSequence());
+    var _ = fixture.submitCommand(command);
     if (fixture.proposed.isEntryFull()) {
       fixture.runUntilSettled();
     }
