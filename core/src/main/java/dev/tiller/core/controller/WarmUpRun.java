@@ -1,5 +1,8 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.core.controller.partition.SubmittedCommand;
+import dev.tiller.core.controller.partition.PartitionedRounds;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Command;
@@ -42,6 +45,8 @@ public final class WarmUpRun {
     proposed.setTime(1, wallMillis);
     InlinePlanners planners = new InlinePlanners(proposed, random);
     this.controller = new Controller(proposed, planners, random, new ControllerCounters(_ -> {}));
+    // A leader needs both paths compiled when its load rises.
+    controller.partitionRounds(ListMapper.SEQUENTIAL, random.nextBoolean() ? 0 : PartitionedRounds.DEFAULT_MIN_COST);
     planners.setPlanReceiver(controller::addPlan);
   }
 
@@ -68,7 +73,7 @@ public final class WarmUpRun {
 
   private void decideChange(Command.Builder command) {
     command.setIdempotencyKey(IdempotencyKey.newBuilder().setLow(random.nextLong()));
-    controller.decideCommand(command.build(), 1, applied.getSequence());
+    submitCommand(command);
     controller.scheduleJobs();
     controller.scheduleJobs();
     Entry entry = proposed.sealEntry();
@@ -81,8 +86,13 @@ public final class WarmUpRun {
         }
       }
     }
-    controller.decideCommand(Command.newBuilder().setWorkerBatch(batch).build(), 1, 0);
+    submitCommand(Command.newBuilder().setWorkerBatch(batch));
     controller.scheduleJobs();
+  }
+
+  private void submitCommand(Command.Builder command) {
+    controller.submitCommand(
+        new SubmittedCommand(command.build(), 1, applied.getSequence(), () -> false, (_, _) -> {}));
   }
 
   private static void reportTask(Task task, WorkerBatch.Builder batch) {

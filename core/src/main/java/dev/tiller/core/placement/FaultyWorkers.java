@@ -75,48 +75,43 @@ public final class FaultyWorkers {
     return suspectIds.size() > MAX_SUSPECT_COUNT ? IntSets.emptySet() : suspectIds;
   }
 
-  /** {@code slot}'s task has become healthy. A batch task proves only that it could start. */
-  public void recordHealthy(JobState job, Slot slot) {
+  /**
+   * {@code slot}'s task has become healthy. A batch task proves only that it could start.
+   *
+   * @param step the proposed state of the calling step, which may be a partition's
+   */
+  public void recordHealthy(ProposedState step, JobState job, Slot slot) {
     if (job.isVisible()
         && (job.getSpec().getType() != JobType.BATCH
             || slot.getLastEnd().getReason() == StopReason.START_FAILED)) {
-      recordSuccess(job, slot);
+      recordSuccess(step, job, slot);
     }
-  }
-
-  /** The task of {@code slot} has ended, which made it {@code ended}. */
-  public void recordEnd(JobState job, Slot slot, Slot ended) {
-    Task task = slot.getTask();
-    if (isFailure(job, slot, ended)) {
-      if (task.getId() > succeededTaskIds.get(task.getWorkerId())) {
-        suspectIds.add(task.getWorkerId());
-      }
-    } else if (isEnd(job, slot, ended) && ended.getLastEnd().getReason() == StopReason.COMPLETED) {
-      recordSuccess(job, slot);
-    }
-  }
-
-  private static boolean isEnd(JobState job, Slot slot, Slot ended) {
-    return job.isVisible() && ended.getLastEnd().getTaskId() == slot.getTask().getId();
-  }
-
-  private static boolean isFailure(JobState job, Slot slot, Slot ended) {
-    return isEnd(job, slot, ended)
-        && TaskEnds.isFailure(ended.getLastEnd().getReason(), job.getSpec().getType());
   }
 
   /**
-   * Returns {@code ended} without the failures on faulty workers in its count. It only reads, so a
-   * partition may call it.
+   * The task of {@code slot} has ended, which made it {@code ended}. Returns that, without the
+   * failures on faulty workers in its count.
    */
-  public Slot excuseFailures(JobState job, Slot slot, Slot ended) {
-    if (!isFailure(job, slot, ended)
-        || job.getSpec().getType() == JobType.SYSTEM
-        || TaskEnds.isAtMostOnce(job)) {
-      return ended;
-    }
+  public Slot recordEnd(ProposedState step, JobState job, Slot slot, Slot ended) {
     Task task = slot.getTask();
     TaskEnd end = ended.getLastEnd();
+    if (!job.isVisible() || end.getTaskId() != task.getId()) {
+      return ended;
+    }
+    if (!TaskEnds.isFailure(end.getReason(), job.getSpec().getType())) {
+      if (end.getReason() == StopReason.COMPLETED) {
+        recordSuccess(step, job, slot);
+      }
+      return ended;
+    }
+    step.runShared(() -> {
+      if (task.getId() > succeededTaskIds.get(task.getWorkerId())) {
+        suspectIds.add(task.getWorkerId());
+      }
+    });
+    if (job.getSpec().getType() == JobType.SYSTEM || TaskEnds.isAtMostOnce(job)) {
+      return ended;
+    }
     Slot.Builder excused = ended.toBuilder();
     TaskEnd previous = slot.getLastEnd();
     if (previous.getWorkerId() != task.getWorkerId()
@@ -139,23 +134,29 @@ public final class FaultyWorkers {
         && failure.getTaskId() <= worker.worker().getFault().getLastTaskId();
   }
 
-  private void recordSuccess(JobState job, Slot slot) {
+  /** The step reads the records, which leaves little to the leader's thread. */
+  private void recordSuccess(ProposedState step, JobState job, Slot slot) {
     Task task = slot.getTask();
     int workerId = task.getWorkerId();
-    if (task.getId() > succeededTaskIds.get(workerId)) {
-      succeededTaskIds.put(workerId, task.getId());
-      suspectIds.remove(workerId);
-      WorkerState worker = proposed.getState().findWorker(workerId);
-      if (worker != null && worker.hasFault() && disprovesFault(task, worker)) {
-        writeWorker(worker.worker().toBuilder().clearFault());
+    long taskId = task.getId();
+    boolean hasFault = step.getState().findWorker(workerId) instanceof WorkerState seen && seen.hasFault();
+    step.runShared(() -> {
+      if (taskId > succeededTaskIds.get(workerId)) {
+        succeededTaskIds.put(workerId, taskId);
+        suspectIds.remove(workerId);
+        WorkerState worker = hasFault ? proposed.getState().findWorker(workerId) : null;
+        if (worker != null && worker.hasFault() && disprovesFault(task, worker)) {
+          writeWorker(worker.worker().toBuilder().clearFault());
+        }
       }
-    }
+    });
     TaskEnd failure = slot.getLastEnd();
     if (slot.getWorkerFailureCount() > 0
         && failure.getWorkerId() != workerId
         && failure.getRevision() == task.getRevision()) {
       String templateName = JobSpecs.findTemplateName(job.name());
-      addEvidence(new Evidence(templateName == null ? job.name() : templateName, failure));
+      var evidence = new Evidence(templateName == null ? job.name() : templateName, failure);
+      step.runShared(() -> addEvidence(evidence));
     }
   }
 

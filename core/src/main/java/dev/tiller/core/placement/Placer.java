@@ -179,10 +179,9 @@ public final class Placer {
   }
 
   /** Returns whether the plan is small, places all that it was asked to, and has not begun. */
-  public static boolean isPartitionable(QueuedPlan queued) {
+  private static boolean isPartitionable(QueuedPlan queued) {
     int workerCount = queued.plan.getWorkerIdsCount();
-    return !queued.isBulk()
-        && !queued.job.isSystemJob
+    return !queued.job.isSystemJob
         && !queued.plan.hasShortage()
         && queued.appliedCount == 0
         && workerCount > 0
@@ -198,7 +197,7 @@ public final class Placer {
       return false;
     }
     int priority = Ranks.getPriority(queued.job.rank);
-    boolean isGranted = true;
+    boolean isGranted = isPartitionable(queued);
     for (int index = 0; index < queued.plan.getWorkerIdsCount(); index++) {
       int workerId = queued.plan.getWorkerIds(index);
       isGranted &= !requestedIds.contains(workerId);

@@ -102,6 +102,7 @@ class CapacityClaimTest {
   @ParameterizedTest
   @ValueSource(strings = {"submitted", "scaled", "distinct", "failover"})
   void laterJobsGetOnlyWhatALargeJobLeaves(String variant) {
+    fleet.decidesAtOnce = variant.equals("failover");
     fleet.addWorkers(WORKER_COUNT, 1000, "dc1");
     int taskCount = WORKER_COUNT - 30;
     JobSpec.Builder large = createSpec("large", taskCount, 1000);

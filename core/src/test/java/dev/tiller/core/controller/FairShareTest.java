@@ -94,6 +94,7 @@ class FairShareTest {
 
   @Test
   void newLeaderPlacesNewAndInterruptedJobsBeforeItHasVisitedTheOthers() {
+    fleet.decidesAtOnce = true;
     crashManyJobs();
     fleet.submitJob(createSpec("interrupted", 1, 1));
     fixture.applyOpenEntry();

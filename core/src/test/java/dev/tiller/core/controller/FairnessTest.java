@@ -77,6 +77,7 @@ class FairnessTest {
   /** Slot 1 is the system job's slot for worker 1, but has a task of the service on worker 0. */
   @Test
   void systemJobKeepsItsRankWhenItsSlotIsVacatedOnAnotherWorker() {
+    fleet.decidesAtOnce = true;
     fleet.addWorkers(1, 1000, "dc1");
     fleet.runJob(createSpec("agent", 2, 100));
     fleet.addWorkers(1, 1000, "dc1");
@@ -216,6 +217,7 @@ class FairnessTest {
   @CsvSource({"4000, dc2, false", "4000, dc2, true", "4001, dc1, false"})
   void reservationEndsWhenItsJobCanNoLongerUseTheWorker(
       int cpuMillis, String datacenter, boolean changesLeader) {
+    fleet.decidesAtOnce = changesLeader;
     reserveWorker();
     JobSpec.Builder spec = createBatch("large", cpuMillis);
     spec.getPlacementBuilder().addDatacenters(datacenter);

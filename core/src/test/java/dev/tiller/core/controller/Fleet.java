@@ -27,6 +27,10 @@ import java.util.function.Function;
 final class Fleet {
   final ControllerFixture fixture = new ControllerFixture();
   int portCountPerWorker;
+
+  /** For a test that needs a command decided before the next round, also a partitioned one. */
+  boolean decidesAtOnce;
+
   private int reportNumber;
 
   /** Adds workers named "w" and their id, each with its own {@code meta.rack}. */
@@ -88,7 +92,11 @@ final class Fleet {
 
   /** Leaves the scheduling, and in partitioned rounds the decision, to the next round. */
   void submitCommand(Command.Builder command) {
-    var _ = fixture.submitCommand(command);
+    if (decidesAtOnce) {
+      fixture.controller.decideCommand(command.build(), 1, fixture.getState().getSequence());
+    } else {
+      var _ = fixture.submitCommand(command);
+    }
     if (fixture.proposed.isEntryFull()) {
       fixture.runUntilSettled();
     }

@@ -55,7 +55,7 @@ class PartitionedRoundsTest {
   @AfterEach
   void checkJoins() {
     assertThat(fixture.counters.failedJoins.sum()).isEqualTo(expectedFailedJoinCount);
-    assertThat(fixture.counters.partitionedSteps.sum()).isPositive();
+    assertThat(fixture.counters.partitionedSteps.sum() + fixture.counters.repeatedSteps.sum()).isPositive();
   }
 
   private static String findName(String prefix, int partition) {
@@ -444,20 +444,21 @@ class PartitionedRoundsTest {
     fleet.addWorkers(4, 1000, "dc1");
     List<String> names = listNamesByPartition("job");
     names.forEach(name -> fleet.runJob(createSpec(name, 2, 100)));
-    int[] callCount = {0};
+    boolean[] isArmed = {false};
     fixture.mapper =
         new ListMapper() {
           @Override
           public <T, R> List<R> mapAll(List<T> inputs, Function<T, R> function) {
             List<R> results = SEQUENTIAL.mapAll(inputs, function);
-            if (callCount[0] > 0 && --callCount[0] == 0) {
+            if (isArmed[0] && !inputs.isEmpty() && inputs.getFirst() instanceof Runnable) {
+              isArmed[0] = false;
               throw new IllegalStateException("the index phase fails");
             }
             return results;
           }
         };
     fixture.changeLeader();
-    callCount[0] = 2;
+    isArmed[0] = true;
     expectedFailedJoinCount = 1;
 
     List<Command.Builder> commands = new ArrayList<>();

@@ -65,6 +65,7 @@ class WorkerSizeCostTest {
             .addRegistrations(Registration.newBuilder().setInfo(info).setIncarnation(1)));
     fleet.runJob(createSpecWithPorts("first", 400));
 
+    fleet.decidesAtOnce = true;
     fleet.submitJob(createSpecWithPorts("second", 64));
     for (int round = 0;
         round < 10 && fleet.fixture.proposed.getState().findJob("second").slots().size() == 0;

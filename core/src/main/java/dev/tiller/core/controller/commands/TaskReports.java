@@ -205,9 +205,7 @@ public final class TaskReports {
                 .setVolume(ended.getVolume().toBuilder().clearCreationPending())
                 .build();
       }
-      Slot unexcused = ended;
-      proposed.runShared(() -> faultyWorkers.recordEnd(changes.job, slot, unexcused));
-      changes.slots.put(slot.getIndex(), faultyWorkers.excuseFailures(changes.job, slot, ended));
+      changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(proposed, changes.job, slot, ended));
     } else if (report.getPreparing()) {
       if (task.getId() == slot.getTask().getId()
           && !Slots.isStarted(task)
@@ -244,7 +242,7 @@ public final class TaskReports {
         TaskEnds.recordUnhealthyReport(
             changes.job, task, updated, worker != null && worker.isExiting());
       } else if (!task.getHealthy()) {
-        proposed.runShared(() -> faultyWorkers.recordHealthy(changes.job, slot));
+        faultyWorkers.recordHealthy(proposed, changes.job, slot);
         if (!Slots.isStopping(task)) {
           updated.clearUnhealthyStopAtMs();
         }

@@ -98,7 +98,7 @@ final class ForkJoinRound {
   /** Returns all steps, with the reports split by partition. */
   private List<JobStep> assignSteps(ReportStep reports, List<JobStep> turns) {
     List<JobStep> steps = new ArrayList<>(2 * turns.size() + JobPartitions.COUNT);
-    @Nullable ReportStep[] parts = reports.splitByPartition(proposed.getState());
+    @Nullable ReportStep[] parts = reports.splitByPartition(proposed.getState(), mapper);
     for (int index = 0; index < parts.length; index++) {
       ReportStep part = parts[index];
       if (part != null) {

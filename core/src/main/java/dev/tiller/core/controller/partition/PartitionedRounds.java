@@ -11,7 +11,6 @@ import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.WorkerBatch;
-import dev.tiller.core.placement.Placer;
 import dev.tiller.core.placement.reservation.QueuedPlan;
 import dev.tiller.core.state.JobPartitions;
 import dev.tiller.core.state.collections.ListMapper;
@@ -32,7 +31,7 @@ import java.util.function.Consumer;
  */
 public final class PartitionedRounds {
   /** Fewer steps take less time serially than other threads take to wake and join. */
-  public static final int DEFAULT_MIN_COST = Work.MILLISECOND / 3;
+  public static final int DEFAULT_MIN_COST = Work.MILLISECOND * 2 / 3;
 
   /** By the steps' low estimates. On several threads, such a round takes a few milliseconds. */
   private static final int MAX_COST = 8 * Work.MILLISECOND;
@@ -185,7 +184,8 @@ public final class PartitionedRounds {
       addTurn(new PassStep(job.name(), flow, /* hasTurn= */ true), flow);
       return true;
     }
-    if (item instanceof QueuedPlan queued && Placer.isPartitionable(queued)) {
+    // Also a plan that must be serial waits, because the round's reports may spare its victims.
+    if (item instanceof QueuedPlan queued && !queued.isBulk()) {
       addTurn(new PlanStep(queued, flow), flow);
       return true;
     }

@@ -15,7 +15,7 @@ final class PlanStep extends JobStep {
 
   PlanStep(QueuedPlan queued, Flow flow) {
     super(
-        Phase.PLANS, queued.job.name, flow, COST + COST_PER_TASK * queued.plan.getWorkerIdsCount());
+        Phase.PLANS, queued.job.name, flow, COST + COST_PER_TASK * Math.min(queued.plan.getWorkerIdsCount(), QueuedPlan.PLACEMENTS_PER_UNIT));
     this.queued = queued;
   }
 

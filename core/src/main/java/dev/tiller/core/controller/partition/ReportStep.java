@@ -1,5 +1,7 @@
 package dev.tiller.core.controller.partition;
 
+import dev.tiller.core.state.collections.ListMapper;
+import com.google.common.collect.Lists;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.TaskReport;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Workers' reports: those of a round as they arrive, or one partition's part of those. */
 final class ReportStep extends JobStep {
   static final int COST_PER_REPORT = 80;
+
+  /** The search for these workers' tasks takes about as long as a thread takes to wake. */
+  private static final int WORKERS_PER_GROUP = 48;
+
+  /** {@code report} has one task's report. */
+  private record Routed(int partition, WorkerReports report) {}
 
   final List<WorkerReports> batch = new ArrayList<>();
   private final Consumer<SubmittedCommand> decideSerially;
@@ -37,32 +45,44 @@ final class ReportStep extends JobStep {
   }
 
   /** Returns a step for each partition, or null where it has none. Unknown tasks are left out. */
-  @Nullable ReportStep[] splitByPartition(ClusterState state) {
+  @Nullable ReportStep[] splitByPartition(ClusterState state, ListMapper mapper) {
     @Nullable ReportStep[] parts = new ReportStep[JobPartitions.COUNT];
-    for (WorkerReports reports : batch) {
+    List<List<WorkerReports>> groups = Lists.partition(batch, WORKERS_PER_GROUP);
+    for (List<Routed> routed : mapper.mapAll(groups, group -> routeReports(state, group))) {
+      for (Routed each : routed) {
+        ReportStep part = parts[each.partition()];
+        if (part == null) {
+          part = new ReportStep(decideSerially);
+          parts[each.partition()] = part;
+        }
+        part.batch.add(each.report());
+        part.reportCount++;
+      }
+    }
+    return parts;
+  }
+
+  private static List<Routed> routeReports(ClusterState state, List<WorkerReports> group) {
+    List<Routed> routed = new ArrayList<>(2 * group.size());
+    for (WorkerReports reports : group) {
       WorkerState worker = state.findWorker(reports.getSession().getWorkerId());
       for (int index = 0; worker != null && index < reports.getReportsCount(); index++) {
         TaskReport report = reports.getReports(index);
         AssignedSlot assigned = worker.findSlotOfTask(report.getTaskId());
-        if (assigned == null) {
-          continue;
+        if (assigned != null) {
+          routed.add(
+              new Routed(
+                  JobPartitions.getIndex(assigned.jobName()),
+                  reports.getReportsCount() == 1
+                      ? reports
+                      : WorkerReports.newBuilder()
+                          .setSession(reports.getSession())
+                          .addReports(report)
+                          .build()));
         }
-        int partition = JobPartitions.getIndex(assigned.jobName());
-        ReportStep part = parts[partition];
-        if (part == null) {
-          part = new ReportStep(decideSerially);
-          parts[partition] = part;
-        }
-        part.addReports(
-            reports.getReportsCount() == 1
-                ? reports
-                : WorkerReports.newBuilder()
-                    .setSession(reports.getSession())
-                    .addReports(report)
-                    .build());
       }
     }
-    return parts;
+    return routed;
   }
 
   /** A report may let a rollout replace another task. */

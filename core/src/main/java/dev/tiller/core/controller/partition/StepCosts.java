@@ -1,5 +1,6 @@
 package dev.tiller.core.controller.partition;
 
+import java.util.EnumMap;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
@@ -8,14 +9,12 @@ import java.util.Map;
 
 /** Sums the costs of a round's steps, so that the fair queue is reordered once for each flow. */
 final class StepCosts {
-  private record Payer(Flow flow, Resource resource) {}
-
   private static final class Sums {
     long prepaidCost;
     long cost;
   }
 
-  private final Map<Payer, Sums> sumsByPayer = new LinkedHashMap<>();
+  private final Map<Resource, Map<Flow, Sums>> sumsByResource = new EnumMap<>(Resource.class);
 
   void addCost(JobStep step, long cost) {
     if (step.flow != null) {
@@ -24,14 +23,15 @@ final class StepCosts {
   }
 
   void addCost(Flow flow, Resource resource, long prepaidCost, long cost) {
-    Sums sums = sumsByPayer.computeIfAbsent(new Payer(flow, resource), _ -> new Sums());
+    Sums sums = sumsByResource.computeIfAbsent(resource, _ -> new LinkedHashMap<>()).computeIfAbsent(flow, _ -> new Sums());
     sums.prepaidCost += prepaidCost;
     sums.cost += cost;
   }
 
   void settleCosts(WorkQueue work) {
-    sumsByPayer.forEach(
-        (payer, sums) -> work.settleCost(payer.flow, payer.resource, sums.prepaidCost, sums.cost));
-    sumsByPayer.clear();
+    sumsByResource.forEach((resource, sumsByFlow) -> {
+      sumsByFlow.forEach((flow, sums) -> work.settleCost(flow, resource, sums.prepaidCost, sums.cost));
+      sumsByFlow.clear();
+    });
   }
 }
