@@ -69,6 +69,10 @@ public final class ControllerFixture {
   long stepNanos;
 
   long totalStepNanos;
+
+  /** Task ids have gaps, so the last id is no count. */
+  long createdTaskCount;
+
   final ControllerCounters counters = new ControllerCounters(_ -> {});
   Controller controller;
   ProposedState proposed;
@@ -295,6 +299,15 @@ public final class ControllerFixture {
     assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);
     var parsedEntries = List.of(((EntryApplier.Applied) outcome).entry());
     assertThat(ApplyComparison.findDifference(applied, parsedEntries)).isNull();
+    long lastTaskId = applied.getLastTaskId();
+    createdTaskCount +=
+        parsedEntries.getFirst().getTransactionsList().stream()
+            .flatMap(transaction -> transaction.getJobWritesList().stream())
+            .flatMap(write -> write.getPutSlotsList().stream())
+            .mapToLong(slot -> slot.getTask().getId())
+            .filter(taskId -> taskId > lastTaskId)
+            .distinct()
+            .count();
     applied = outcome.state();
   }
 

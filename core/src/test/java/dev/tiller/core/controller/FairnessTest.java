@@ -316,7 +316,7 @@ class FairnessTest {
     }
 
     assertThat(fixture.findTasks(_ -> true)).hasSize(70 + 30 + 70);
-    assertThat(fixture.getState().getLastTaskId()).isEqualTo(200 + 70 + 30);
+    assertThat(fixture.createdTaskCount).isEqualTo(200 + 70 + 30);
   }
 
   @Test
