@@ -1,8 +1,7 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.state.collections.ListMapper;
-import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.controller.partition.PartitionedRounds;
+import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Command;
@@ -25,6 +24,7 @@ import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.placement.search.InlinePlanners;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.apply.EntryApplier;
+import dev.tiller.core.state.collections.ListMapper;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -46,7 +46,8 @@ public final class WarmUpRun {
     InlinePlanners planners = new InlinePlanners(proposed, random);
     this.controller = new Controller(proposed, planners, random, new ControllerCounters(_ -> {}));
     // A leader needs both paths compiled when its load rises.
-    controller.partitionRounds(ListMapper.SEQUENTIAL, random.nextBoolean() ? 0 : PartitionedRounds.DEFAULT_MIN_COST);
+    controller.partitionRounds(
+        ListMapper.SEQUENTIAL, random.nextBoolean() ? 0 : PartitionedRounds.DEFAULT_MIN_COST);
     planners.setPlanReceiver(controller::addPlan);
   }
 

@@ -25,9 +25,9 @@ import dev.tiller.core.state.collections.ListMapper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -55,7 +55,8 @@ class PartitionedRoundsTest {
   @AfterEach
   void checkJoins() {
     assertThat(fixture.counters.failedJoins.sum()).isEqualTo(expectedFailedJoinCount);
-    assertThat(fixture.counters.partitionedSteps.sum() + fixture.counters.repeatedSteps.sum()).isPositive();
+    assertThat(fixture.counters.partitionedSteps.sum() + fixture.counters.repeatedSteps.sum())
+        .isPositive();
   }
 
   private static String findName(String prefix, int partition) {
@@ -137,7 +138,9 @@ class PartitionedRoundsTest {
     }
     fleet.reportUntilSettled();
 
-    assertThat(listTasks()).hasSize(16).allMatch(task -> task.getJobVersion() == 2 && task.getHealthy());
+    assertThat(listTasks())
+        .hasSize(16)
+        .allMatch(task -> task.getJobVersion() == 2 && task.getHealthy());
     assertThat(fixture.counters.repeatedSteps.sum()).isZero();
   }
 
@@ -187,7 +190,8 @@ class PartitionedRoundsTest {
     fleet.addWorkers(1, 1000, "dc1");
     fleet.runJob(createSpec("old", 1, 1000).setPriority(90));
     fleet.runJob(createSpec("blocked", 1, 1000).setPriority(90));
-    Evaluation late = collectEvaluations(List.of(createSpec("late", 1, 1000).setPriority(90))).getFirst();
+    Evaluation late =
+        collectEvaluations(List.of(createSpec("late", 1, 1000).setPriority(90))).getFirst();
     fixture.stopJob("old", false);
     Task old = fleet.getTask("old", 0);
 
@@ -261,7 +265,8 @@ class PartitionedRoundsTest {
 
     List<Code> codes =
         decideInOneRound(
-            List.of(createScale(oldName, 0), createPut(createSpec(findName("team/new", 2), 1, 100))));
+            List.of(
+                createScale(oldName, 0), createPut(createSpec(findName("team/new", 2), 1, 100))));
 
     assertThat(codes).containsOnly(Code.APPLIED);
   }
@@ -302,7 +307,10 @@ class PartitionedRoundsTest {
     fleet.addWorkers(1, 1000, "dc1");
     fixture.putJob(createSpec(dependency, 1, 100).setType(JobType.BATCH));
     Command.Builder end = createEnd(fleet.getTask(dependency, 0)).toBuilder();
-    end.getWorkerBatchBuilder().getReportsBuilder(0).getReportsBuilder(0).setStopReason(StopReason.COMPLETED);
+    end.getWorkerBatchBuilder()
+        .getReportsBuilder(0)
+        .getReportsBuilder(0)
+        .setStopReason(StopReason.COMPLETED);
 
     // Decided serially, so that both passes wait in the fair queue, the dependent's first.
     long sequence = fixture.getState().getSequence();
@@ -320,7 +328,8 @@ class PartitionedRoundsTest {
         decideInOneRound(
             List.of(
                 createPut(createSpec(findName("first", 9), 1, 100)).setIdempotencyKey(createKey(1)),
-                createPut(createSpec(findName("second", 2), 1, 100)).setIdempotencyKey(createKey(1))));
+                createPut(createSpec(findName("second", 2), 1, 100))
+                    .setIdempotencyKey(createKey(1))));
 
     assertThat(codes).containsExactly(Code.APPLIED, Code.INVALID);
     assertThat(fixture.getState().getJobCount()).isOne();
@@ -332,7 +341,8 @@ class PartitionedRoundsTest {
     fixture.decideCommand(createScale("job", 2).setIdempotencyKey(createKey(1)));
     fixture.decideCommand(createScale("job", 3));
 
-    CommandResult repeat = fixture.decideCommand(createScale("job", 2).setIdempotencyKey(createKey(1)));
+    CommandResult repeat =
+        fixture.decideCommand(createScale("job", 2).setIdempotencyKey(createKey(1)));
 
     assertThat(repeat.getJobVersion()).isEqualTo(2);
     assertThat(fixture.getJob("job").getSpec().getCount()).isEqualTo(3);
@@ -382,7 +392,8 @@ class PartitionedRoundsTest {
     List<Code> codes =
         decideInOneRound(
             List.of(
-                createPut(createSpec(findName("first", 9), 1, 100).addDependsOn(findName("other", 5)))
+                createPut(
+                        createSpec(findName("first", 9), 1, 100).addDependsOn(findName("other", 5)))
                     .setIdempotencyKey(createKey(1))
                     .setAudit(createAudit("first")),
                 createPut(createSpec(findName("second", 2), 1, 100))
@@ -409,7 +420,11 @@ class PartitionedRoundsTest {
 
     for (int round = 0; round < 100; round++) {
       for (String name : names) {
-        String action = IntStream.range(0, 20).mapToObj(_ -> Long.toHexString(random.nextLong())).toList().toString();
+        String action =
+            IntStream.range(0, 20)
+                .mapToObj(_ -> Long.toHexString(random.nextLong()))
+                .toList()
+                .toString();
         fleet.submitCommand(
             createPut(createSpec(name, 0, 100).setPriority(round + 1))
                 .setIdempotencyKey(createKey(random.nextLong()))
@@ -470,7 +485,9 @@ class PartitionedRoundsTest {
     assertThat(decideInOneRound(commands)).containsOnly(Code.APPLIED);
     fleet.reportUntilSettled();
 
-    assertThat(listTasks()).hasSize(32).allMatch(task -> task.getJobVersion() == 2 && task.getHealthy());
+    assertThat(listTasks())
+        .hasSize(32)
+        .allMatch(task -> task.getJobVersion() == 2 && task.getHealthy());
     assertThat(fixture.getState().getIncidents()).isEmpty();
   }
 
@@ -497,7 +514,8 @@ class PartitionedRoundsTest {
                 @Override
                 public <T, R> List<R> mapAll(List<T> inputs, Function<T, R> function) {
                   return inputs.reversed().stream()
-                      .map(input -> CompletableFuture.supplyAsync(() -> function.apply(input), pool))
+                      .map(
+                          input -> CompletableFuture.supplyAsync(() -> function.apply(input), pool))
                       .toList()
                       .reversed()
                       .stream()
@@ -521,7 +539,8 @@ class PartitionedRoundsTest {
     List<Long> digests = new ArrayList<>();
     for (int group = 0; group < 40; group++) {
       for (int index = 0; index < 40; index++) {
-        fleet.submitCommand(createRandomChange(random).setIdempotencyKey(createKey(random.nextLong())));
+        fleet.submitCommand(
+            createRandomChange(random).setIdempotencyKey(createKey(random.nextLong())));
       }
       fleet.reportChanges();
       fleet.fixture.advanceBy(10);

@@ -205,7 +205,8 @@ public final class TaskReports {
                 .setVolume(ended.getVolume().toBuilder().clearCreationPending())
                 .build();
       }
-      changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(proposed, changes.job, slot, ended));
+      changes.slots.put(
+          slot.getIndex(), faultyWorkers.recordEnd(proposed, changes.job, slot, ended));
     } else if (report.getPreparing()) {
       if (task.getId() == slot.getTask().getId()
           && !Slots.isStarted(task)

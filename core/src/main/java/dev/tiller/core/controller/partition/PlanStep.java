@@ -15,7 +15,12 @@ final class PlanStep extends JobStep {
 
   PlanStep(QueuedPlan queued, Flow flow) {
     super(
-        Phase.PLANS, queued.job.name, flow, COST + COST_PER_TASK * Math.min(queued.plan.getWorkerIdsCount(), QueuedPlan.PLACEMENTS_PER_UNIT));
+        Phase.PLANS,
+        queued.job.name,
+        flow,
+        COST
+            + COST_PER_TASK
+                * Math.min(queued.plan.getWorkerIdsCount(), QueuedPlan.PLACEMENTS_PER_UNIT));
     this.queued = queued;
   }
 

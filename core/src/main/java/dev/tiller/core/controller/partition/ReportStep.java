@@ -1,6 +1,5 @@
 package dev.tiller.core.controller.partition;
 
-import dev.tiller.core.state.collections.ListMapper;
 import com.google.common.collect.Lists;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Command;
@@ -11,6 +10,7 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobPartitions;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.collections.ListMapper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,9 +1,9 @@
 package dev.tiller.core.controller.partition;
 
-import java.util.EnumMap;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -23,14 +23,18 @@ final class StepCosts {
   }
 
   void addCost(Flow flow, Resource resource, long prepaidCost, long cost) {
-    Sums sums = sumsByResource.computeIfAbsent(resource, _ -> new LinkedHashMap<>()).computeIfAbsent(flow, _ -> new Sums());
+    Sums sums =
+        sumsByResource
+            .computeIfAbsent(resource, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(flow, _ -> new Sums());
     sums.prepaidCost += prepaidCost;
     sums.cost += cost;
   }
 
   void settleCosts(WorkQueue work) {
     sumsByResource.forEach((resource, sumsByFlow) -> {
-      sumsByFlow.forEach((flow, sums) -> work.settleCost(flow, resource, sums.prepaidCost, sums.cost));
+      sumsByFlow.forEach(
+          (flow, sums) -> work.settleCost(flow, resource, sums.prepaidCost, sums.cost));
       sumsByFlow.clear();
     });
   }
