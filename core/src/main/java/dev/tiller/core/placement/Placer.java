@@ -179,7 +179,7 @@ public final class Placer {
   }
 
   /** Returns whether the plan is small, places all that it was asked to, and has not begun. */
-  private static boolean isPartitionable(QueuedPlan queued) {
+  public static boolean isPartitionable(QueuedPlan queued) {
     int workerCount = queued.plan.getWorkerIdsCount();
     return !queued.job.isSystemJob
         && !queued.plan.hasShortage()

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller.partition;
 
+import dev.tiller.core.placement.Placer;
 import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.controller.commands.KeyRetention;
 import dev.tiller.core.controller.queue.SharedJobQueue;
@@ -184,8 +185,10 @@ public final class PartitionedRounds {
       addTurn(new PassStep(job.name(), flow, /* hasTurn= */ true), flow);
       return true;
     }
-    // Also a plan that must be serial waits, because the round's reports may spare its victims.
-    if (item instanceof QueuedPlan queued && !queued.isBulk()) {
+    // A plan that must be serial waits only for reports, which may spare its victims.
+    if (item instanceof QueuedPlan queued
+        && !queued.isBulk()
+        && (Placer.isPartitionable(queued) || !reports.batch.isEmpty())) {
       addTurn(new PlanStep(queued, flow), flow);
       return true;
     }
