@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.tiller.core.controller.ControllerFixture.LOCAL_PLANNER_ID;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -317,6 +318,19 @@ class FairnessTest {
 
     assertThat(fixture.findTasks(_ -> true)).hasSize(70 + 30 + 70);
     assertThat(fixture.createdTaskCount).isEqualTo(200 + 70 + 30);
+  }
+
+  /** The planner's seed is the term, and decides whether two jobs await victims on one worker. */
+  @Test
+  @ExpectedToFail("N960: a job takes the capacity that was freed for another, which preempts again")
+  void jobsThatPreemptOnOneWorkerStopOnlyTheTasksThatTheyNeed() {
+    for (int termCount = 1; termCount <= 30; termCount++) {
+      var test = new FairnessTest();
+      for (int term = 0; term < termCount; term++) {
+        test.fixture.changeLeader();
+      }
+      test.manyPreemptingJobsStopOnlyTheTasksThatTheyNeed();
+    }
   }
 
   @Test

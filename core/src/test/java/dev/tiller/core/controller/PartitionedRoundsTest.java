@@ -188,16 +188,17 @@ class PartitionedRoundsTest {
   @Test
   void planTakesNoCapacityThatIsDueToABlockedJob() {
     fleet.addWorkers(1, 1000, "dc1");
-    fleet.runJob(createSpec("old", 1, 1000).setPriority(90));
-    fleet.runJob(createSpec("blocked", 1, 1000).setPriority(90));
-    Evaluation late =
-        collectEvaluations(List.of(createSpec("late", 1, 1000).setPriority(90))).getFirst();
+    fleet.runJob(createSpec("old", 1, 1000));
+    fleet.runJob(createSpec("blocked", 600, 1000));
+    Evaluation late = collectEvaluations(List.of(createSpec("late", 1, 1000))).getFirst();
     fixture.stopJob("old", false);
-    Task old = fleet.getTask("old", 0);
+    // The offer to a large job is bulk work, which this makes wait.
+    fixture.controller.limitBulkOrders(0);
+    fleet.reportChanges();
 
-    // The plan precedes the offer in the fair queue.
     addPlan(late, 0);
-    fixture.controller.decideCommand(createEnd(old), 1, fixture.getState().getSequence());
+    fixture.runUntilSettled();
+    fixture.controller.limitBulkOrders(Integer.MAX_VALUE);
     fixture.runUntilSettled();
 
     assertThat(fixture.getTasks("blocked")).hasSize(1);
