@@ -139,8 +139,8 @@ public final class FaultyWorkers {
     Task task = slot.getTask();
     int workerId = task.getWorkerId();
     long taskId = task.getId();
-    boolean hasFault =
-        step.getState().findWorker(workerId) instanceof WorkerState seen && seen.hasFault();
+    WorkerState seen = step.getState().findWorker(workerId);
+    boolean hasFault = seen != null && seen.hasFault();
     step.runShared(() -> {
       if (taskId > succeededTaskIds.get(workerId)) {
         succeededTaskIds.put(workerId, taskId);

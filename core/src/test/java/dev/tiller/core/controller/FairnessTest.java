@@ -1,6 +1,5 @@
 package dev.tiller.core.controller;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.tiller.core.controller.ControllerFixture.LOCAL_PLANNER_ID;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which job gets capacity that becomes free. */
 class FairnessTest {
@@ -304,6 +304,10 @@ class FairnessTest {
 
   @Test
   void manyPreemptingJobsStopOnlyTheTasksThatTheyNeed() {
+    checkPreemptionByManyJobs();
+  }
+
+  private void checkPreemptionByManyJobs() {
     fleet.addWorkers(50, 1000, "dc1");
     fleet.runJob(createSpec("low", 200, 250).setPriority(10));
 
@@ -329,7 +333,7 @@ class FairnessTest {
       for (int term = 0; term < termCount; term++) {
         test.fixture.changeLeader();
       }
-      test.manyPreemptingJobsStopOnlyTheTasksThatTheyNeed();
+      test.checkPreemptionByManyJobs();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tiller.core.controller.partition;
 
-import dev.tiller.core.placement.Placer;
 import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.controller.commands.KeyRetention;
 import dev.tiller.core.controller.queue.SharedJobQueue;
@@ -12,6 +11,7 @@ import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.placement.Placer;
 import dev.tiller.core.placement.reservation.QueuedPlan;
 import dev.tiller.core.state.JobPartitions;
 import dev.tiller.core.state.collections.ListMapper;
