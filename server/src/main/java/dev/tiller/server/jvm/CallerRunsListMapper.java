@@ -88,7 +88,8 @@ public final class CallerRunsListMapper implements ListMapper {
     private final AtomicInteger requestedThreadCount = new AtomicInteger();
 
     Call(List<T> inputs, Function<T, R> function) {
-      this.inputs = inputs;
+      // A pool thread may start after the call has returned, and its caller has changed the list.
+      this.inputs = List.copyOf(inputs);
       this.function = function;
       this.results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
       this.unfinishedCount = new CountDownLatch(inputs.size());

@@ -29,6 +29,18 @@ class CallerRunsListMapperTest {
     assertThat(callCount).hasValue(INPUTS.size());
   }
 
+  @Test
+  void threadThatStartsAfterTheCallDoesNotReadItsList() {
+    List<Runnable> unstarted = new ArrayList<>();
+    List<Integer> inputs = new ArrayList<>(List.of(1, 2));
+    List<Integer> visited = new ArrayList<>();
+    new CallerRunsListMapper(unstarted::add, 7).forEach(inputs, visited::add);
+
+    inputs.addAll(INPUTS);
+    unstarted.getFirst().run();
+    assertThat(visited).containsExactly(1, 2);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 0", "599, 0", "600, 1", "1500, 4", "1000000, 7"})
   void threadsAreRequestedInProportionToTheWork(long estimatedMicros, int expectedCount) {
