@@ -1,5 +1,10 @@
 package dev.tiller.core.releases;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -66,19 +71,29 @@ public record ReleaseCheck(
                     .formatted(namespace));
           }
         });
-    long addedBytes = changes.stream().mapToLong(change -> change.getInput().getAddedBytes()).sum();
-    long budgetBytes = state.getClusterInfo().getStateBudgetBytes();
-    long chargeBytes = StateBudget.getChargeBytes(state);
-    if (budgetBytes != 0 && addedBytes > 0 && chargeBytes + addedBytes > budgetBytes) {
-      problems.add(
-          ("the state budget is too small: these changes need %d bytes, and %d of %d bytes are in"
-                  + " use; purge or scale down jobs, or give every server a larger heap")
-              .formatted(addedBytes, chargeBytes, budgetBytes));
-    }
+    Optional.ofNullable(findBudgetRefusal(state, changes)).ifPresent(problems::add);
     var dependencies = new DependencyGraph(state, changes);
     problems.addAll(dependencies.listCycles());
     warnings.addAll(dependencies.listMissingJobs());
     return new ReleaseCheck(changes, parameters.build(), problems, warnings);
+  }
+
+  private static @Nullable String findBudgetRefusal(ClusterState state, List<ReleaseChange> changes) {
+    // By the qualified name of no job, which the budget maps to its namespace.
+    Map<String, Long> addedBytes = new TreeMap<>();
+    for (ReleaseChange change : changes) {
+      addedBytes.merge(
+          Namespaces.qualifyName(Namespaces.getNamespace(change.getJobName()), ""),
+          change.getInput().getAddedBytes(),
+          Long::sum);
+    }
+    ClusterState charged = StateBudget.addCharges(state, addedBytes);
+    return addedBytes.keySet().stream()
+        .filter(name -> addedBytes.get(name) > 0)
+        .map(name -> StateBudget.findRefusal(state, charged, name))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private static ReleaseParameters.Builder countChanges(

@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.AuxiliaryCommand;
@@ -143,6 +144,16 @@ public final class StateBudget {
     return addedBytes <= getSlotGrowthAllowance(base)
         && (!base.namespaces.hasSeveralNamespaces()
             || BudgetShares.isWithinShare(chargeBytes, addedBytes, budgetBytes - chargeBytes));
+  }
+
+  /** Returns a state for {@link #findRefusal} only. The keys are qualified names. */
+  public static ClusterState addCharges(ClusterState state, Map<String, Long> addedBytesByName) {
+    ClusterState charged = new ClusterState(state);
+    addedBytesByName.forEach((name, addedBytes) -> {
+      charged.recordChargeBytes += addedBytes;
+      chargeNamespace(charged, name, addedBytes, 0);
+    });
+    return charged;
   }
 
   /** Returns the size at which a generation of idempotency records must end, whatever its age. */

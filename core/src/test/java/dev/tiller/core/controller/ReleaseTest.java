@@ -4,6 +4,7 @@ import static dev.tiller.core.controller.ReleaseFixture.NAME;
 import static dev.tiller.core.controller.ReleaseFixture.createService;
 import static dev.tiller.core.controller.ReleaseFixture.createServices;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.releases.ReleaseCommands;
@@ -198,7 +199,7 @@ class ReleaseTest {
     assertThat(releases.checkUpload(createServices(20, "v1")).problems())
         .singleElement()
         .asString()
-        .startsWith("the state budget is too small");
+        .startsWith("the state budget is exhausted");
 
     ReleaseCommand.Builder stage = ReleaseCommand.newBuilder().setName(NAME);
     stage
@@ -210,6 +211,45 @@ class ReleaseTest {
         .setSpec(ByteString.copyFrom(new byte[50_000]));
     assertThat(releases.decideCommand(stage).getMessage())
         .startsWith("the state budget is exhausted");
+  }
+
+  @Test
+  void shareOfTheStateBudgetIsCheckedForAllJobsTogether() {
+    fixture.controller.recordStateBudget(1_000_000);
+    List<JobSpec.Builder> specs = createServices(19, "v1");
+    specs.forEach(spec -> spec.setCount(100));
+    assertThat(releases.checkUpload(specs).problems()).isEmpty();
+
+    fixture.decideCommand(Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("other")));
+    assertThat(releases.checkUpload(specs).problems())
+        .singleElement()
+        .asString()
+        .startsWith("namespace=default has exhausted its share");
+  }
+
+  @Test
+  void commandForAnEarlierNumberIsRefused() {
+    releases.runApply(createServices(2, "v1"));
+    releases.startApply(createServices(2, "v2"));
+    ReleaseCommand.Builder halt = ReleaseCommand.newBuilder().setName(NAME).setHalt(EMPTY);
+
+    assertThat(releases.decideCommand(halt.setExpectedNumber(1)).getMessage())
+        .isEqualTo("release=shop has number=2, expected=1");
+    assertThat(releases.decideCommand(halt.setExpectedNumber(2)).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  void scrubberFindsAChangeThatDiffersFromTheDigest() {
+    ClusterState before = fixture.getState();
+    releases.uploadChanges(NAME, createServices(1, "v1"));
+    var damaged = new ClusterState(before);
+    damaged.releases = fixture.getState().getReleases();
+    var scrubber = new Scrubber();
+
+    assertThat(scrubber.scrubState(before, true).digestMismatch()).isFalse();
+    assertThat(scrubber.scrubState(damaged, false).digestMismatch()).isTrue();
+    assertThatThrownBy(() -> new Snapshot(damaged, 1).writeTo(new ByteArrayOutputStream()))
+        .hasMessageContaining("the snapshot's records have digest=");
   }
 
   @Test
