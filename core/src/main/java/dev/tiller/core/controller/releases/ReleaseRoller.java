@@ -77,7 +77,7 @@ public final class ReleaseRoller {
                 boolean hasBacklog = work.countSmallSteps(getFlow(release)) > BACKLOG_STEP_COUNT;
                 delayNanos[0] =
                     getProcedure(release)
-                        .takeStep(release, WorkQueue.COST_PER_TURN / (hasBacklog ? 16 : 2));
+                        .takeStep(release, WorkQueue.COST_PER_TURN / (hasBacklog ? 8 : 1));
                 return true;
               });
       if (!hasSucceeded) {

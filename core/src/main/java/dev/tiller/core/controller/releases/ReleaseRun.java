@@ -20,14 +20,16 @@ import java.util.concurrent.TimeUnit;
  */
 final class ReleaseRun implements ReleaseRoller.Procedure {
   private static final int SCANNED_CHANGES_PER_STEP = 256;
-  private static final int OBSERVED_JOBS_PER_STEP = 512;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Limits the polls of a release with many active changes to 20,000 a second. */
+  private static final long POLL_NANOS_PER_JOB = TimeUnit.MICROSECONDS.toNanos(50);
 
   /** While it waits for a user or for capacity, which can take days. */
   private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** {@code isCounted} says whether it counts towards the limit of parallel jobs now. */
-  private record ActiveChange(ReleaseChange change, boolean isCounted) {}
+  private record ActiveChange(ReleaseChange change, boolean isCounted, long observedNanos) {}
 
   private final ProposedState proposed;
   private final ChangeSubmitter submitter;
@@ -38,6 +40,8 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   private final Multiset<Status> activeStatuses = EnumMultiset.create(Status.class);
   private int countedJobCount;
   private int activePruneCount;
+  // The first so many of active are from an earlier leader, and are due at once.
+  private int unobservedCount;
   // The next change was refused, and none has ended since.
   private boolean awaitsRetry;
 
@@ -68,9 +72,19 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
     if (edit.commitEdit() || mayStartMore) {
       return 0;
     }
-    long cycleNanos = activeStatuses.contains(Status.ROLLING) ? POLL_NANOS : IDLE_POLL_NANOS;
-    // The timers' own interval limits the rate for a large set.
-    return Math.max(1, cycleNanos / (1 + active.size() / OBSERVED_JOBS_PER_STEP));
+    return active.isEmpty() ? POLL_NANOS : Math.max(0, computePollDelayNanos());
+  }
+
+  /** Returns the time until the first active change is due. */
+  private long computePollDelayNanos() {
+    if (unobservedCount > 0) {
+      return 0;
+    }
+    long intervalNanos =
+        Math.max(
+            activeStatuses.contains(Status.ROLLING) ? POLL_NANOS : IDLE_POLL_NANOS,
+            POLL_NANOS_PER_JOB * active.size());
+    return active.element().observedNanos() + intervalNanos - proposed.getNowNanos();
   }
 
   private void scanChanges(Release release) {
@@ -81,13 +95,13 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
         pending.addChange(proposed.getState(), change, release.getParameters());
       } else if (change.getReleaseNumber() == release.getNumber() && isActive(change.getStatus())) {
         addActive(change, change.getStatus() != Status.AWAITING_PROMOTION);
+        unobservedCount++;
       }
     }
   }
 
   private void observeJobs(ReleaseEdit edit, long costLimit) {
-    int count = Math.min(active.size(), OBSERVED_JOBS_PER_STEP);
-    for (int index = 0; index < count && Work.readCost(proposed) < costLimit; index++) {
+    while (!active.isEmpty() && computePollDelayNanos() <= 0 && Work.readCost(proposed) < costLimit) {
       ReleaseChange change = removeActive();
       if (change.getStatus() == Status.AWAITING_PROMOTION
           && edit.getRelease().getPromotesCanaries()
@@ -190,7 +204,7 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   }
 
   private void addActive(ReleaseChange change, boolean mayLackTasks) {
-    var added = new ActiveChange(change, change.getLimited() && mayLackTasks);
+    var added = new ActiveChange(change, change.getLimited() && mayLackTasks, proposed.getNowNanos());
     active.add(added);
     activeStatuses.add(change.getStatus());
     countedJobCount += added.isCounted() ? 1 : 0;
@@ -199,6 +213,7 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
 
   private ReleaseChange removeActive() {
     ActiveChange removed = active.remove();
+    unobservedCount = Math.max(0, unobservedCount - 1);
     activeStatuses.remove(removed.change().getStatus());
     countedJobCount -= removed.isCounted() ? 1 : 0;
     activePruneCount -= Releases.isPrune(removed.change()) ? 1 : 0;
