@@ -77,11 +77,11 @@ SPEED
 `ReleaseTest` in `simulator` crashes leaders at random times during an apply and its revert, and checks the limit after every entry. `JobModel` checks that each job gets the uploaded spec, once.
 Five patches in `simulator/safeguards` remove the limit's recovery, the halt, the two conditions of a start, and the check of the owner before a prune; tests caught each. The random seeds contain no releases.
 
-Variants of a job file with variables and of three variable files (encodings, line endings, comments, quotes; 124 in all) gave no misread and no crash. The 30 that were rejected are invalid files or values.
+Variants of a job file with variables and of three variable files (encodings, line endings, comments, quotes; 124 in all) gave no misread and no crash. 30 were rejected, for an invalid name, invalid syntax or a missing value; of those whose cause the summary cut off, three were read, and each named it.
 
 ## Known limits
 
-- A job with an image tag is uploaded, and its registry asked, on every apply without `--keep-digests`. That was not timed at size.
+- A job with an image tag is uploaded, and its registry asked, on every apply without `--keep-digests`. That was not timed at size. A part has at most 32 different images, so that its lookups fit its timeout.
 - The quota check compares totals after the rollouts. One job that trades count for size needs the larger of both meanwhile, and can still be refused in mid-release, which halts it.
 - Each job of a file keeps the file hash of its own last upload. After a change to one of them, that file is parsed on every apply, and one file is parsed by one thread.
 - A release that needs the workers' capacity of its pruned jobs stays blocked, since prunes go last. `--dry-run` says so.

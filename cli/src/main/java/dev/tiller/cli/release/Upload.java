@@ -1,5 +1,9 @@
 package dev.tiller.cli.release;
 
+import java.util.HashSet;
+import dev.tiller.client.model.JobDefinition;
+import java.util.Optional;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.tiller.cli.release.JobDirectory.LocalJob;
 import dev.tiller.cli.support.ClientOptions;
@@ -26,6 +30,9 @@ final class Upload implements AutoCloseable {
   private static final int MAX_JOBS_PER_PART = 500;
   private static final int MAX_PART_BYTES = 512 << 10;
   private static final int MAX_PARALLEL_PARTS = 8;
+
+  /** A server runs 48 lookups at a time, and must finish those of all parts within their timeout. */
+  private static final int MAX_IMAGES_PER_PART = 32;
 
   /** The flags of the command that concern every part. */
   record Options(boolean takesOwnership, boolean keepsDigests, boolean listsChanges) {}
@@ -73,17 +80,22 @@ final class Upload implements AutoCloseable {
     return results.stream().flatMap(result -> result.join().stream()).toList();
   }
 
-  private static List<List<UploadedJob>> groupJobs(List<LocalJob> jobs) {
+  static List<List<UploadedJob>> groupJobs(List<LocalJob> jobs) {
     List<List<UploadedJob>> groups = new ArrayList<>();
     int groupBytes = 0;
+    Set<String> groupImages = new HashSet<>();
     for (LocalJob job : jobs) {
       if (groups.isEmpty()
           || groups.getLast().size() == MAX_JOBS_PER_PART
+          || groupImages.size() == MAX_IMAGES_PER_PART
           || groupBytes + job.jsonBytes() > MAX_PART_BYTES) {
         groups.add(new ArrayList<>());
         groupBytes = 0;
+        groupImages.clear();
       }
-      groups.getLast().add(Objects.requireNonNull(job.upload()));
+      UploadedJob upload = Objects.requireNonNull(job.upload());
+      groups.getLast().add(upload);
+      Optional.ofNullable(upload.definition()).map(JobDefinition::image).ifPresent(groupImages::add);
       groupBytes += job.jsonBytes();
     }
     return groups;

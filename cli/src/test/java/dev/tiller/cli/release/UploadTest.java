@@ -1,0 +1,30 @@
+package dev.tiller.cli.release;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import dev.tiller.client.model.JobDefinition;
+import java.util.List;
+import java.nio.file.Path;
+import dev.tiller.cli.release.JobDirectory.LocalJob;
+import dev.tiller.client.model.UploadRequest.UploadedJob;
+import org.junit.jupiter.api.Test;
+
+class UploadTest {
+  @Test
+  void partsAreBoundedInJobsBytesAndDifferentImages() {
+    assertThat(listPartSizes(1_200, 100, 1)).containsExactly(500, 500, 200);
+    assertThat(listPartSizes(5, 200 << 10, 1)).containsExactly(2, 2, 1);
+    assertThat(listPartSizes(70, 100, 70)).containsExactly(32, 32, 6);
+  }
+
+  private static List<Integer> listPartSizes(int jobCount, int jsonBytes, int imageCount) {
+    List<LocalJob> jobs = new ArrayList<>();
+    for (int index = 0; index < jobCount; index++) {
+      String name = "job-" + index;
+      JobDefinition job = JobDefinition.builder(name).image("app:" + index % imageCount).build();
+      jobs.add(new LocalJob(name, Path.of(name), new UploadedJob(job, ""), jsonBytes));
+    }
+    return Upload.groupJobs(jobs).stream().map(List::size).toList();
+  }
+}
