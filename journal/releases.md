@@ -70,7 +70,35 @@ The leader was killed at 1,789 of 4,000 updates with a limit of 100. The command
 
 ## Speed
 
-SPEED
+The targets for 40,000 jobs with 120,000 tasks are 5 s for a deploy, and 2 s to find that nothing changed. **The second is met, and the first is missed.**
+
+`bin/time-apply 40000 2000 LINES` at commit 0c9722f3, on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC), which also ran five servers and 2,000 simulated workers. There is one file for each job,
+and `min_healthy` is 0 s. Its vCPUs waited for the host for 64 to 184 s in a run of 48 to 67 s. Each row is one run. "Accepted" is the time until the servers began to roll.
+
+| Job size | First apply (accepted, rolled) | No change | Update of all (accepted, rolled) |
+|---|---|---|---|
+| 200 bytes | 12.5 s (3.1, 9.2) | 1.3 s | 14.9 s (3.4, 11.4) |
+| 200 bytes | 10.7 s (2.6, 8.0) | 1.1 s | 11.2 s (2.7, 8.4) |
+| 2 KB | 21.1 s (7.6, 13.3) | 1.0 s | 16.7 s (4.8, 11.6) |
+
+**The CLI.** Parsing 40,000 files of 2 KB took 23 s of CPU, half of it in the YAML library. On the loaded machine, one run each:
+
+| Change | Wall | User CPU |
+|---|---|---|
+| None: C1 and the serial collector, whose pauses were 140 to 180 ms each | 5.2 s | 23 s |
+| C2 and the parallel collector. Rejected; the likely cause is 32 threads that share the counters of profiled code | 11.3 s | 100 s |
+| The parallel collector (`conf/apply.options`) | 3.8 s | 22 s |
+
+No setting of the JVM would have reached 2 s, so an unchanged file is not parsed at all. A job's fingerprint has a hash of its file, of the variables that the file names, and the number of the file's jobs.
+If the cluster has that many jobs with that hash, all as they were submitted, the file is skipped. That leaves 2.7 s of CPU. Hashing all variables instead would have made every file differ after each new image tag.
+Two further changes were not measured by themselves: four C1 threads, and a pattern for `---` that starts with the literal. The old one began with a lookbehind, and its step had about a fifth of the samples.
+
+**The leader.** In a profile of two updates of 4,000 jobs, the release's steps had 570 of the leader thread's 963 samples: 225 for polling, 228 for submitting, and the rest for its own records.
+Each step polled 512 jobs, however recently it had seen them. A job is now polled every 20 ms, and a release polls at most 20,000 a second.
+The first version of that made a new leader wait one interval too, which the test with a new leader in every round caught.
+
+What remains: a release decides its job commands serially, while users' commands run in partitions. Handing them to the partitions needs the release's records in the same entry as each command's result,
+and a partitioned round may defer a command to a later entry. That was not built. Parsing and uploading do not overlap either.
 
 ## Checks
 
@@ -79,10 +107,20 @@ Five patches in `simulator/safeguards` remove the limit's recovery, the halt, th
 
 Variants of a job file with variables and of three variable files (encodings, line endings, comments, quotes; 124 in all) gave no misread and no crash. 30 were rejected, for an invalid name, invalid syntax or a missing value; of those whose cause the summary cut off, three were read, and each named it.
 
+## What a trial as a user found
+
+| Id | Fault | Cause and fix |
+|---|---|---|
+| N1041 | A token without one of a release's namespaces got "no changes" instead of a refusal | The list of owned jobs was filtered like any list, so the CLI saw nothing to prune. It is now refused |
+| N1042 | A revert left the count that the apply had set, if the earlier file had none | The undo copied that file's "keep the count". It now does so only if no apply since has changed the count, and a scaling accompanies `RevertJob` |
+| N1043 | A revert stopped a healthy task for a spec whose secret was deleted | Only uploads checked secrets. A revert's check now does too |
+| N1044 | A job that an apply had taken over stayed owned after the revert | The undo had no owner, and was not saved for an unchanged job. It has both now |
+| N1045 | Renaming a job with a static port blocks until a user stops the old one | Still so; the CLI now says what to do. Pruning whenever a release is blocked was not tried: it would stop a working service for a successor that may never fit |
+
 ## Known limits
 
 - A job with an image tag is uploaded, and its registry asked, on every apply without `--keep-digests`. That was not timed at size. A part has at most 32 different images, so that its lookups fit its timeout.
 - The quota check compares totals after the rollouts. One job that trades count for size needs the larger of both meanwhile, and can still be refused in mid-release, which halts it.
 - Each job of a file keeps the file hash of its own last upload. After a change to one of them, that file is parsed on every apply, and one file is parsed by one thread.
-- A release that needs the workers' capacity of its pruned jobs stays blocked, since prunes go last. `--dry-run` says so.
+- A release that needs the workers' capacity or a static port of its pruned jobs stays blocked, since prunes go last. `--dry-run` says so.
 - A purged batch job looks like one that was collected, so an apply does not run it again.

@@ -123,7 +123,10 @@ final class ReleaseViews {
                       : "Apply again to continue, or undo the changes with `%s`\n"
                           .formatted(revert));
           case BLOCKED ->
-              "It continues once the tasks fit. To undo it, use `%s`\n".formatted(revert);
+              "It continues once the tasks fit. To undo it, use `%s`\n".formatted(revert)
+                  + (release.jobs().prune() == 0
+                      ? ""
+                      : "Prunes go last. If a pruned job has the port or capacity that is needed, stop it with `tiller job stop`\n");
           case AWAITING_PROMOTION ->
               "The canaries are healthy. Continue with `%s`, or undo it with `%s`\n"
                   .formatted(formatCommand("promote", release), revert);

@@ -1,23 +1,23 @@
 package dev.tiller.cli.release;
 
-import java.util.HashSet;
-import dev.tiller.client.model.JobDefinition;
-import java.util.Optional;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import dev.tiller.cli.release.JobDirectory.LocalJob;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.client.ReleaseApi;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.OwnedJob;
 import dev.tiller.client.model.UploadRequest;
 import dev.tiller.client.model.UploadRequest.PrunedJob;
 import dev.tiller.client.model.UploadRequest.UploadedJob;
 import dev.tiller.client.model.UploadResponse.CheckedJob;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +31,9 @@ final class Upload implements AutoCloseable {
   private static final int MAX_PART_BYTES = 512 << 10;
   private static final int MAX_PARALLEL_PARTS = 8;
 
-  /** A server runs 48 lookups at a time, and must finish those of all parts within their timeout. */
+  /**
+   * A server runs 48 lookups at a time, and must finish those of all parts within their timeout.
+   */
   private static final int MAX_IMAGES_PER_PART = 32;
 
   /** The flags of the command that concern every part. */
@@ -95,7 +97,9 @@ final class Upload implements AutoCloseable {
       }
       UploadedJob upload = Objects.requireNonNull(job.upload());
       groups.getLast().add(upload);
-      Optional.ofNullable(upload.definition()).map(JobDefinition::image).ifPresent(groupImages::add);
+      Optional.ofNullable(upload.definition())
+          .map(JobDefinition::image)
+          .ifPresent(groupImages::add);
       groupBytes += job.jsonBytes();
     }
     return groups;

@@ -2,12 +2,12 @@ package dev.tiller.cli.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import dev.tiller.client.model.JobDefinition;
-import java.util.List;
-import java.nio.file.Path;
 import dev.tiller.cli.release.JobDirectory.LocalJob;
+import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.UploadRequest.UploadedJob;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UploadTest {

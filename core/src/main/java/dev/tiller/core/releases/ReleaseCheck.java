@@ -1,10 +1,5 @@
 package dev.tiller.core.releases;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -21,8 +16,13 @@ import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.releases.ReleaseStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checks that concern a change set as a whole: quotas, the state budget and dependencies.
@@ -78,7 +78,8 @@ public record ReleaseCheck(
     return new ReleaseCheck(changes, parameters.build(), problems, warnings);
   }
 
-  private static @Nullable String findBudgetRefusal(ClusterState state, List<ReleaseChange> changes) {
+  private static @Nullable String findBudgetRefusal(
+      ClusterState state, List<ReleaseChange> changes) {
     // By the qualified name of no job, which the budget maps to its namespace.
     Map<String, Long> addedBytes = new TreeMap<>();
     for (ReleaseChange change : changes) {
@@ -89,7 +90,7 @@ public record ReleaseCheck(
     }
     ClusterState charged = StateBudget.addCharges(state, addedBytes);
     return addedBytes.keySet().stream()
-        .filter(name -> addedBytes.get(name) > 0)
+        .filter(name -> addedBytes.getOrDefault(name, 0L) > 0)
         .map(name -> StateBudget.findRefusal(state, charged, name))
         .filter(Objects::nonNull)
         .findFirst()

@@ -1,6 +1,5 @@
 package dev.tiller.core.state;
 
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.AuxiliaryCommand;
@@ -20,6 +19,7 @@ import dev.tiller.core.model.TagChange;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Worker;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -37,6 +37,8 @@ final class ReleaseFixture {
   final Fleet fleet = new Fleet();
   final ControllerFixture fixture = fleet.fixture;
   int maxParallelJobs;
+  boolean keepsCounts;
+  boolean takesOwnership;
 
   /** The most services that lacked a healthy task at once, while they had a task. */
   int maxUnavailableJobCount;
@@ -70,8 +72,11 @@ final class ReleaseFixture {
     ChangePreparer preparer = createPreparer(releaseName);
     String id = releaseName + ":" + ++uploadCount;
     List<ChangePreparer.Prepared> changes = new ArrayList<>();
-    specs.forEach(
-        spec -> changes.add(preparer.preparePut(PutJob.newBuilder().setSpec(spec).build(), false)));
+    specs.forEach(spec ->
+        changes.add(
+            preparer.preparePut(
+                PutJob.newBuilder().setSpec(spec).setKeepCount(keepsCounts).build(),
+                takesOwnership)));
     Stream.of(prunedNames).map(preparer::preparePrune).forEach(changes::add);
     for (List<ChangePreparer.Prepared> part : Lists.partition(changes, 256)) {
       ReleaseCommand.Stage.Builder stage = ReleaseCommand.Stage.newBuilder().setChangeSetId(id);

@@ -32,6 +32,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleaseTest {
   private static final ReleaseCommand.Empty EMPTY = ReleaseCommand.Empty.getDefaultInstance();
@@ -143,6 +145,45 @@ class ReleaseTest {
     assertThat(releases.getRelease().getNumber()).as("a second revert").isEqualTo(number);
   }
 
+  /** N1042. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void revertRestoresACountThatTheApplySetAndKeepsOneThatAUserSet(int count) {
+    releases.keepsCounts = true;
+    releases.runApply(createServices(2, "v1"));
+    releases.fleet.scaleJob("job-000", 2);
+    List<JobSpec.Builder> specs = createServices(2, "v2");
+    specs.getLast().getTaskBuilder().setCommand(0, "bad");
+    assertThat(releases.runApply(specs)).isEqualTo(Status.HALTED);
+    releases.fleet.scaleJob("job-001", 3);
+    releases.keepsCounts = false;
+    releases.runApply(List.of(createService("job-000", "v3").setCount(count)));
+
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+    assertThat(countJobs("v1")).isEqualTo(2);
+    assertThat(fixture.getTasks("job-000")).hasSize(2);
+    assertThat(fixture.getTasks("job-001")).hasSize(3);
+  }
+
+  /** N1044. */
+  @Test
+  void revertReturnsAJobToItsFormerOwner() {
+    String id = releases.uploadChanges("other", List.of(createService("taken", "v1")));
+    releases.startRelease(
+        "other", ReleaseCheck.checkChanges(fixture.getState(), "other", id, false), 0);
+    releases.runRound();
+    releases.fleet.runJob(createService("manual", "v1"));
+    releases.takesOwnership = true;
+    releases.runApply(List.of(createService("taken", "v2"), createService("manual", "v1")));
+    assertThat(fixture.getState().getReleases().getJobs(NAME)).hasSize(2);
+
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+    assertThat(countJobs("v1")).isEqualTo(2);
+    assertThat(fixture.getState().getReleases().getOwnerName(fixture.getJob("taken")))
+        .isEqualTo("other");
+    assertThat(fixture.getState().getReleases().getOwnerName(fixture.getJob("manual"))).isEmpty();
+  }
+
   @Test
   void applyWithoutChangesKeepsWhatARevertRestores() {
     releases.runApply(createServices(2, "v1"));
@@ -220,7 +261,8 @@ class ReleaseTest {
     specs.forEach(spec -> spec.setCount(100));
     assertThat(releases.checkUpload(specs).problems()).isEmpty();
 
-    fixture.decideCommand(Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("other")));
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("other")));
     assertThat(releases.checkUpload(specs).problems())
         .singleElement()
         .asString()

@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tiller.client.model.ApplyRequest;
-import dev.tiller.client.model.OwnedJob;
-import dev.tiller.client.ReleaseApi;
 import com.google.common.hash.Hashing;
 import dev.tiller.client.Api;
+import dev.tiller.client.ReleaseApi;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.ApplyRequest;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.OwnedJob;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import io.vertx.core.Vertx;
@@ -131,14 +131,23 @@ class RegistryOutageApiTest {
 
   @Test
   void uploadOfAReleaseResolvesATagAgainUnlessItKeepsDigests() {
-    String body = "{\"upload_id\": \"%s\", \"jobs\": [{\"definition\": " + defineJob("released", "1", "a") + "}]}";
+    String body =
+        "{\"upload_id\": \"%s\", \"jobs\": [{\"definition\": "
+            + defineJob("released", "1", "a")
+            + "}]}";
     api.sendRequest("POST", "/v1/releases/tags/upload", body.formatted("1"));
     api.cluster.execute(ReleaseApi.applyRelease("tags", new ApplyRequest("1", 1, 0L, null)));
-    assertThat(ApiFixture.awaitValue(() -> api.cluster.execute(ReleaseApi.listJobs("tags")).items(), jobs -> !jobs.isEmpty()))
+    assertThat(
+            ApiFixture.awaitValue(
+                () -> api.cluster.execute(ReleaseApi.listJobs("tags")).items(),
+                jobs -> !jobs.isEmpty()))
         .allMatch(OwnedJob::hasImageTag);
     manifest = "{\"schemaVersion\": 2, \"layers\": [], \"annotations\": {}}";
 
-    assertThat(api.sendRequest("POST", "/v1/releases/tags/upload?keep_digests=true", body.formatted("2")).body())
+    assertThat(
+            api.sendRequest(
+                    "POST", "/v1/releases/tags/upload?keep_digests=true", body.formatted("2"))
+                .body())
         .contains("\"action\":\"keep\"");
     assertThat(api.sendRequest("POST", "/v1/releases/tags/upload", body.formatted("3")).body())
         .contains("\"action\":\"update\"");

@@ -17,6 +17,7 @@ import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.model.ReleaseJob;
 import dev.tiller.core.model.ReleaseOrBuilder;
 import dev.tiller.core.model.RevertJob;
+import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
@@ -49,8 +50,11 @@ final class ChangeSubmitter {
       StopJob.Builder stop = StopJob.newBuilder().setName(change.getJobName()).setPurge(purges);
       CommandResult result =
           isOwned && (purges || !hasEnded)
-              ? decideChange(edit, change, Command.newBuilder().setStopJob(stop))
+              ? decideAudited(release, change.getJobName(), Command.newBuilder().setStopJob(stop))
               : Results.UNCHANGED;
+      if (result.getCode() == Code.APPLIED) {
+        edit.saveUndoChange(before, change);
+      }
       if (isSuccess(result)) {
         edit.removeOwnedJob(change.getJobName());
       }
@@ -60,9 +64,12 @@ final class ChangeSubmitter {
           ? Results.UNCHANGED
           : Results.createError(Code.CONFLICT, "release %s owns it", ownerName);
     }
-    CommandResult result = decideChange(edit, change, createPutOrRevert(change, job));
+    CommandResult result = putOrRevertJob(release, change, job);
     JobState submitted = proposed.getState().findVisibleJob(change.getJobName());
     if (isSuccess(result) && submitted != null) {
+      if (result.getCode() == Code.APPLIED || !isOwned) {
+        edit.saveUndoChange(before, change);
+      }
       JobSpec spec = submitted.getSpec();
       edit.putOwnedJob(
           ReleaseJob.newBuilder()
@@ -71,32 +78,37 @@ final class ChangeSubmitter {
               .setJobVersion(submitted.record().getVersion())
               .setFingerprint(change.getInput().getFingerprint())
               .setHasImageTag(change.getInput().getHasImageTag())
-              .setRunsOnce(spec.getType() == JobType.BATCH && !JobSpecs.isTemplate(spec)));
+              .setRunsOnce(spec.getType() == JobType.BATCH && !JobSpecs.isTemplate(spec)),
+          change.getInput());
     }
     return result;
   }
 
   /** A revert to a retained version needs no canaries, if that version has passed its own. */
-  private static Command.Builder createPutOrRevert(ReleaseChange change, @Nullable JobState job) {
+  private CommandResult putOrRevertJob(
+      ReleaseOrBuilder release, ReleaseChange change, @Nullable JobState job) {
+    String name = change.getJobName();
     JobVersion restored =
         job == null || job.record().getStopped() ? null : job.findVersion(change.getJobVersion());
-    return restored != null && restored.getRevision() == change.getRevision()
-        ? Command.newBuilder()
-            .setRevertJob(
-                RevertJob.newBuilder()
-                    .setName(change.getJobName())
-                    .setVersion(restored.getVersion()))
-        : Command.newBuilder().setPutJob(Releases.createPut(change.getInput()));
-  }
-
-  private CommandResult decideChange(
-      ReleaseEdit edit, ReleaseChange change, Command.Builder command) {
-    ClusterState before = proposed.getState();
-    CommandResult result = decideAudited(edit.getRelease(), change.getJobName(), command);
-    if (result.getCode() == Code.APPLIED) {
-      edit.saveUndoChange(before, change);
+    if (job == null || restored == null || restored.getRevision() != change.getRevision()) {
+      return decideAudited(
+          release, name, Command.newBuilder().setPutJob(Releases.createPut(change.getInput())));
     }
-    return result;
+    Command.Builder revert =
+        Command.newBuilder()
+            .setRevertJob(RevertJob.newBuilder().setName(name).setVersion(restored.getVersion()));
+    int count = restored.getSpec().getCount();
+    if (change.getInput().getKeepCount()
+        || count == job.getSpec().getCount()
+        || restored.getCountOrigin() == JobVersion.CountOrigin.DEFINITION) {
+      return decideAudited(release, name, revert);
+    }
+    // That revert leaves the count that the apply has set. In this order, no quota needs both.
+    Command.Builder scale =
+        Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName(name).setCount(count));
+    boolean shrinks = count < job.getSpec().getCount();
+    CommandResult first = decideAudited(release, name, shrinks ? scale : revert);
+    return isSuccess(first) ? decideAudited(release, name, shrinks ? revert : scale) : first;
   }
 
   void promoteJob(ReleaseOrBuilder release, String jobName) {

@@ -3,9 +3,11 @@ package dev.tiller.core.controller.releases;
 import com.google.common.base.Ascii;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.ChangeSet;
 import dev.tiller.core.model.ChangeSetWrite;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.model.ReleaseJob;
@@ -80,8 +82,21 @@ final class ReleaseEdit {
     }
   }
 
-  void putOwnedJob(ReleaseJob.Builder job) {
-    write.addPutJobs(job.setReleaseName(release.getName()));
+  /** Gives the job to this release, or in a revert to the owner that {@code input} names. */
+  void putOwnedJob(ReleaseJob.Builder job, ChangeInput input) {
+    Release former = proposed.getState().getReleases().findRelease(input.getFormerOwner());
+    if (!input.hasFormerOwner()) {
+      write.addPutJobs(job.setReleaseName(release.getName()));
+    } else if (former != null
+        && former.getStatus() != Release.Status.DELETING
+        && former
+            .getParameters()
+            .getNamespacesList()
+            .contains(Namespaces.getNamespace(job.getJobName()))) {
+      write.addPutJobs(job.setReleaseName(former.getName()));
+    } else {
+      removeOwnedJob(job.getJobName());
+    }
   }
 
   void removeOwnedJob(String jobName) {
@@ -102,30 +117,45 @@ final class ReleaseEdit {
     ReleaseCommands.openUndoSet(release, write);
     ReleaseChange saved =
         before.getReleases().findChange(release.getUndoSetId(), change.getJobName());
-    if (saved == null || !Releases.isPending(saved, release.getNumber())) {
-      ReleaseChange undo = createUndoChange(before, change);
+    ReleaseChange.Builder undo =
+        saved != null && Releases.isPending(saved, release.getNumber())
+            ? saved.toBuilder()
+            : createUndoChange(before, change);
+    JobState old = before.findVisibleJob(change.getJobName());
+    JobState changed = proposed.getState().findVisibleJob(change.getJobName());
+    if (undo.hasInput()
+        && old != null
+        && changed != null
+        && old.getSpec().getCount() != changed.getSpec().getCount()) {
+      undo.getInputBuilder().setKeepCount(false);
+    }
+    if (!undo.build().equals(saved)) {
+      undoChanges.add(undo.build());
       // The step's bound must count what its last transaction will write.
-      proposed.addWork(undo.getSerializedSize() / Work.LOG_BYTES_PER_UNIT);
-      undoChanges.add(undo);
+      proposed.addWork(undoChanges.getLast().getSerializedSize() / Work.LOG_BYTES_PER_UNIT);
     }
   }
 
-  private static ReleaseChange createUndoChange(ClusterState before, ReleaseChange change) {
+  private ReleaseChange.Builder createUndoChange(ClusterState before, ReleaseChange change) {
     ReleaseChange.Builder undo = ReleaseChange.newBuilder().setJobName(change.getJobName());
     JobState job = before.findVisibleJob(change.getJobName());
     if (job == null || job.record().getStopped()) {
-      return undo.setAction(job == null ? ReleaseChange.Action.PURGE : ReleaseChange.Action.STOP)
-          .build();
+      return undo.setAction(job == null ? ReleaseChange.Action.PURGE : ReleaseChange.Action.STOP);
     }
     JobVersion version = job.getCurrentVersion();
+    ChangeInput.Builder input =
+        Releases.createInput(before, before.unpackSpec(version.getSpec()))
+            .setKeepCount(version.getCountOrigin() != JobVersion.CountOrigin.DEFINITION);
+    String ownerName = before.getReleases().getOwnerName(job);
+    if (!ownerName.equals(release.getName())) {
+      input.setFormerOwner(ownerName);
+    }
+    // The job may change before the revert, also if this apply has only taken it.
     return undo.setAction(
             Releases.isPrune(change) ? ReleaseChange.Action.CREATE : ReleaseChange.Action.UPDATE)
         .setJobVersion(version.getVersion())
         .setRevision(version.getRevision())
-        .setInput(
-            Releases.createInput(before, before.unpackSpec(version.getSpec()))
-                .setKeepCount(version.getCountOrigin() != JobVersion.CountOrigin.DEFINITION))
-        .build();
+        .setInput(input);
   }
 
   /** Returns whether anything has changed. */

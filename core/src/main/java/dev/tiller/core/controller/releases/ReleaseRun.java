@@ -101,7 +101,9 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   }
 
   private void observeJobs(ReleaseEdit edit, long costLimit) {
-    while (!active.isEmpty() && computePollDelayNanos() <= 0 && Work.readCost(proposed) < costLimit) {
+    while (!active.isEmpty()
+        && computePollDelayNanos() <= 0
+        && Work.readCost(proposed) < costLimit) {
       ReleaseChange change = removeActive();
       if (change.getStatus() == Status.AWAITING_PROMOTION
           && edit.getRelease().getPromotesCanaries()
@@ -204,7 +206,8 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   }
 
   private void addActive(ReleaseChange change, boolean mayLackTasks) {
-    var added = new ActiveChange(change, change.getLimited() && mayLackTasks, proposed.getNowNanos());
+    var added =
+        new ActiveChange(change, change.getLimited() && mayLackTasks, proposed.getNowNanos());
     active.add(added);
     activeStatuses.add(change.getStatus());
     countedJobCount += added.isCounted() ? 1 : 0;

@@ -226,11 +226,19 @@ public final class ReleaseEndpoints {
     String name = getReleaseName(exchange);
     return exchange.readState(
         state -> state.getReleases().jobs().size(),
-        state ->
-            paging.selectByName(
-                Streams.stream(state.getReleases().getJobs(name))
-                    .filter(job -> exchange.getScope().isJobPermitted(job.getJobName())),
-                ReleaseJob::getJobName,
-                job -> ReleaseViews.renderJob(state, job)));
+        state -> {
+          // A shorter list would hide from the client the jobs that it should prune.
+          Release release = state.getReleases().findRelease(name);
+          if (release != null) {
+            release
+                .getParameters()
+                .getNamespacesList()
+                .forEach(exchange.getScope()::checkNamespace);
+          }
+          return paging.selectByName(
+              Streams.stream(state.getReleases().getJobs(name)),
+              ReleaseJob::getJobName,
+              job -> ReleaseViews.renderJob(state, job));
+        });
   }
 }

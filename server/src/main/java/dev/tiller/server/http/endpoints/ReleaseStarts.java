@@ -5,6 +5,7 @@ import dev.tiller.client.model.ReleasePlan;
 import dev.tiller.client.model.ReleaseStart;
 import dev.tiller.client.model.RevertReleaseRequest;
 import dev.tiller.core.controller.releases.ReleaseCommands;
+import dev.tiller.core.controller.releases.Releases;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Release;
@@ -17,16 +18,19 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.views.ReleaseViews;
+import dev.tiller.server.inputs.MissingSecrets;
 import dev.tiller.server.jobspec.Fields;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an apply or a revert as a whole, and then plans or starts it. */
 final class ReleaseStarts {
   private static final int HALT_ITEM_NUMBER = 1;
+  private static final int MAX_MISSING_SECRET_COUNT = 20;
 
   /** {@code generation} is the release's in the checked state. */
   private record CheckedStart(ReleaseCheck check, long generation) {}
@@ -149,7 +153,20 @@ final class ReleaseStarts {
     Release release = ReleaseEndpoints.requireRelease(exchange, state);
     ReleaseCheck check =
         ReleaseCheck.checkChanges(state, release.getName(), release.getUndoSetId(), true);
-    return new CheckedStart(requireAccess(exchange, check), release.getGeneration());
+    requireAccess(exchange, check);
+    // An upload checks its jobs' secrets, but those of the earlier specs may be deleted by now.
+    Stream<String> missingSecrets =
+        check.changes().stream()
+            .filter(ReleaseChange::hasInput)
+            .flatMap(change ->
+                MissingSecrets.listWarnings(state, Releases.createPut(change.getInput()).getSpec())
+                    .stream()
+                    .map(warning -> "job %s: %s".formatted(change.getJobName(), warning)))
+            .limit(MAX_MISSING_SECRET_COUNT);
+    List<String> problems = Stream.concat(check.problems().stream(), missingSecrets).toList();
+    return new CheckedStart(
+        new ReleaseCheck(check.changes(), check.parameters(), problems, check.warnings()),
+        release.getGeneration());
   }
 
   /** The problems and the plan name jobs and quotas of each namespace. */
