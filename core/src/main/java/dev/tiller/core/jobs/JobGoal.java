@@ -70,7 +70,7 @@ public record JobGoal(
         : version.toBuilder().setSpec(version.getSpec().toBuilder().setPriority(priority)).build();
   }
 
-  /** {@code edited} must differ from this goal's job only in its slots. */
+  /** {@code edited} must differ from this goal's job only in its slots and its rebalance. */
   JobGoal withJob(JobState edited) {
     return new JobGoal(edited, active, strategy, target, fallback, stable);
   }
@@ -82,6 +82,15 @@ public record JobGoal(
 
   public JobSpec getSpec() {
     return target.getSpec();
+  }
+
+  public boolean isBlocked() {
+    return !job.record().getBlockedReason().isEmpty();
+  }
+
+  /** A rebalance waits for a running rollout, which restores the spread by itself. */
+  public boolean isRebalancing() {
+    return job.record().getRebalanceSequence() != 0 && active && job.record().getRollout().getStatus() != Rollout.Status.RUNNING;
   }
 
   /** Returns whether new slots get another revision than the target's. */

@@ -12,7 +12,6 @@ import dev.tiller.core.jobs.counted.MoveDestinations;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
 import dev.tiller.core.jobs.repair.JobRepair;
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
-import dev.tiller.core.jobs.rollout.Rollouts;
 import dev.tiller.core.jobs.schedule.Dependencies;
 import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.Job;
@@ -30,8 +29,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves one job towards its spec in bounded passes. A pass classifies the slots that changed, and
- * writes those that need it. Choosing workers for empty slots is left to the {@link Placer}.
+ * Moves one job towards its spec in bounded passes. A pass classifies the slots that changed, gets
+ * a {@link JobDecision}, and executes its actions. Choosing workers for empty slots is left to the {@link Placer}.
  */
 public final class Reconciler {
   private static final int CLASSIFICATION_WORK_PER_PASS = Work.MILLISECOND / 3;
@@ -42,8 +41,7 @@ public final class Reconciler {
   /** A job with more slots than this left to change is bulk work. */
   private static final int MAX_SMALL_CHANGE_COUNT = 512;
 
-  /** Ends a rebalance whose moved tasks keep missing their destinations. */
-  private static final int MAX_FINAL_SEARCH_COUNT = 3;
+  
 
   /** A job with one of these waits for another slot, or for a worker's return. */
   private static final long WAITING_FLAGS =
@@ -84,7 +82,7 @@ public final class Reconciler {
   private final FinishedJobs finishedJobs;
   private final BulkWindow bulkWindow;
   private final HeldJobs heldJobs;
-  private final Rollouts rollouts;
+  
 
   public Reconciler(
       ProposedState proposed,
@@ -103,7 +101,7 @@ public final class Reconciler {
     this.workerWatcher = workerWatcher;
     this.finishedJobs = finishedJobs;
     this.bulkWindow = bulkWindow;
-    this.rollouts = new Rollouts(proposed, queue);
+    
   }
 
   /** Takes one pass over the job, and queues it again if that was not enough. */
@@ -150,24 +148,24 @@ public final class Reconciler {
     }
     TrackedJob tracked = trackJob(goal);
     SlotTable table = tracked.table;
-    boolean current = refreshTable(goal, tracked) != null;
+    boolean current = refreshTable(goal, tracked);
     SlotClassifier classifier = createClassifier(goal, tracked);
     var edit = new JobEdit(proposed, goal, tracked, placements);
-    var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
-    Vacancies vacancies =
+    var filler = new VacancyFiller(proposed, queue, goal, tracked, edit);
+ Vacancies vacancies =
         revision == goal.stable().getRevision() && revision != goal.target().getRevision()
             ? Vacancies.ofStable(goal, table)
             : Vacancies.ofTarget(goal, table);
     if (goal.strategy().hasSlotPerWorker()) {
-      decisions.fillWorkerSlots(classifier, vacancies, workerIds);
+      filler.fillWorkerSlots(classifier, vacancies, workerIds);
     } else {
       // Only a current table tells which extra slots are needed.
       int indexLimit = current ? Integer.MAX_VALUE : goal.getSpec().getCount();
-      decisions.fillVacancies(classifier, vacancies, workerIds, indexLimit);
+      filler.fillVacancies(classifier, vacancies, workerIds, indexLimit);
     }
     proposed.addWork(classifier.getWork());
     JobGoal edited = commitEdit(goal, edit);
-    if (refreshTable(edited, tracked) == null) {
+    if (!refreshTable(edited, tracked)) {
       continueLater(edited, table);
     } else {
       updateBlockedReason(edited, table);
@@ -179,76 +177,70 @@ public final class Reconciler {
 
   private void reconcileSlots(JobGoal goal, TrackedJob tracked) {
     String name = goal.job().name();
-    AvailabilityBudget budget = refreshTable(goal, tracked);
-    if (budget == null) {
+    if (!refreshTable(goal, tracked)) {
       continueLater(goal, tracked.table);
       return;
     }
     boolean mayStart = goal.active() && !holdJob(goal);
-    int vacancyLimit = SystemVolumes.getVacancyLimit(goal);
     if (mayStart
-        && SystemVolumes.moveVolumes(
-            proposed,
-            goal,
-            () -> tracked.table.streamIndexes(SlotFlag.LOCAL_VACANCY).limit(vacancyLimit))) {
+        && SystemVolumes.moveVolumes(proposed, goal, () -> tracked.table.streamIndexes(SlotFlag.LOCAL_VACANCY).limit(JobEdit.MAX_SLOT_COUNT))) {
       queue.markDirty(name);
       return;
     }
-    // A start checks its worker in the state, but a stop and a rollout's status rely on the flags.
-    boolean deferred = goal.active() && workerWatcher.hasPendingChanges(tracked);
-    if (deferred) {
-      proposed.runShared(() -> workerWatcher.deferJob(name));
-    }
-    if (mayStart && !deferred && rollouts.advanceRollout(goal, tracked)) {
-      reconcileJob(name);
-      return;
-    }
-    // A slot that does not fit its worker changes no record, but may let the rollout succeed.
-    boolean needsPass =
-        mayStart
-            && goal.strategy().hasSlotPerWorker()
-            && tracked.table.getCount(SlotFlag.LOCAL_VACANCY) > 0;
-    // An edit writes a slot once, so the end of a shutdown delay postpones what else the slot
-    // needs.
-    needsPass |= tracked.table.getCount(SlotFlag.SIGNAL_DUE) > 0;
-    var edit = new JobEdit(proposed, goal, tracked, placements);
-    var decisions = new SlotDecisions(proposed, queue, goal, tracked, edit);
-    decisions.endShutdownDelays();
-    if (!deferred) {
-      decisions.stopUnwantedTasks(budget);
-    }
-    if (mayStart && !deferred) {
-      decisions.moveTasks(budget);
-      Moves moves = findUpdateMoves(goal, tracked, budget);
-      if (moves != null) {
-        decisions.updateTasks(budget, moves);
+    JobDecision decision = JobDecision.decide(collectFacts(goal, tracked, mayStart), tracked.timers);
+    setTimers(tracked, decision.timers());
+    JobGoal edited = goal;
+    long delayMillis = decision.delayMillis();
+    if (!decision.actions().isEmpty()) {
+      var edit = new JobEdit(proposed, goal, tracked, placements);
+      new ActionExecutor(proposed, queue, goal, tracked, edit).executeActions(decision.actions());
+      if (decision.actions().getFirst() instanceof JobAction.RolloutAction) {
+        // The next decision sets again the timers that the job still needs.
+        queue.cancelTimers(name);
+        reconcileJob(name);
+        return;
       }
-      decisions.restartUnhealthyTasks(budget);
-    }
-    if (mayStart) {
-      decisions.startLocalTasks(vacancyLimit);
-    }
-    if (!deferred) {
-      decisions.stopExtraTasks(budget);
-    }
-    decisions.markExtraTasks();
-    needsPass |= edit.isFull();
-    JobGoal edited = commitEdit(goal, edit);
-    if (edit.hasEdits() && refreshTable(edited, tracked) == null) {
-      continueLater(goal, tracked.table);
-      return;
+      delayMillis = edit.isFull() ? 0 : delayMillis;
+      edited = commitEdit(goal, edit);
+      if (edit.hasEdits() && !refreshTable(edited, tracked)) {
+        continueLater(goal, tracked.table);
+        return;
+      }
     }
     queue.setLarge(name, isLarge(tracked.table));
-    // A stable task that has just started may become a canary, and may fail before its first
-    // report.
-    needsPass |=
-        edit.hasEdits()
-            && goal.isLimitedToCanaries()
-            && tracked.table.getCount(SlotFlag.OUTDATED_UNAVAILABLE) > 0;
-    if (needsPass) {
+    if (delayMillis == 0) {
       queue.markDirty(name);
+    } else if (delayMillis != JobDecision.NEVER) {
+      queue.markDirtyAfter(name, delayMillis);
     }
     finishPass(edited, tracked);
+  }
+
+  private JobFacts collectFacts(JobGoal goal, TrackedJob tracked, boolean mayStart) {
+    boolean mayStop = !(goal.active() && workerWatcher.hasPendingChanges(tracked));
+    if (!mayStop) {
+      proposed.runShared(() -> workerWatcher.deferJob(goal.job().name()));
+    }
+    return new JobFacts(
+        goal,
+        tracked.table,
+        proposed.getState(),
+        proposed.getNowNanos(),
+        proposed.getWallMillis(),
+        mayStart,
+        mayStop,
+        mayStart && mayStop ? findUpdateMoves(goal, tracked) : null,
+        tracked.destinations,
+        proposed::addWork);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void setTimers(TrackedJob tracked, JobTimers timers) {
+    JobTimers previous = tracked.timers;
+    if (timers != previous) {
+      tracked.timers = timers;
+      proposed.addUndoAction(() -> tracked.timers = previous);
+    }
   }
 
   private void finishPass(JobGoal goal, TrackedJob tracked) {
@@ -276,7 +268,7 @@ public final class Reconciler {
       finishJob(goal.job(), table.getCount(SlotFlag.ABANDONED) > 0, "");
     } else {
       updateBlockedReason(goal, table);
-      endRebalance(goal, tracked);
+      
       requestWorkers(goal, tracked);
     }
   }
@@ -380,27 +372,18 @@ public final class Reconciler {
     queue.notifyWatchers(job.name());
   }
 
-  /** Returns the budget, or null if the table needs another pass to become current. */
-  private @Nullable AvailabilityBudget refreshTable(JobGoal goal, TrackedJob tracked) {
+  /** Returns false if the table needs another pass to become current. */
+  private boolean refreshTable(JobGoal goal, TrackedJob tracked) {
     SlotClassifier classifier = createClassifier(goal, tracked);
-    SlotTable table = tracked.table;
-    AvailabilityBudget budget =
-        AvailabilityBudget.compute(goal, table, classifier, CLASSIFICATION_WORK_PER_PASS);
+    boolean isCurrent = AvailabilityBudget.refreshTable(goal, tracked.table, classifier, CLASSIFICATION_WORK_PER_PASS);
     proposed.addWork(classifier.getWork());
-    return budget;
+    return isCurrent;
   }
 
-  /** A rebalance waits for a running rollout, which restores the spread by itself. */
-  private static boolean isRebalancing(JobGoal goal) {
-    Job record = goal.job().record();
-    return record.getRebalanceSequence() != 0
-        && goal.active()
-        && record.getRollout().getStatus() != Rollout.Status.RUNNING;
-  }
 
   private SlotClassifier createClassifier(JobGoal goal, TrackedJob tracked) {
     Job record = goal.job().record();
-    if (isRebalancing(goal) || tracked.hasStaleMoves) {
+    if (goal.isRebalancing() || tracked.hasStaleMoves) {
       // A rebalance reads the other tasks of its workers.
       proposed.requireSerial();
     }
@@ -409,11 +392,11 @@ public final class Reconciler {
       placements.forgetMoves(goal.job().name());
     }
     Moves moves =
-        isRebalancing(goal) ? findMoves(goal, tracked, -record.getRebalanceSequence()) : null;
+        goal.isRebalancing() ? findMoves(goal, tracked, -record.getRebalanceSequence()) : null;
     if (!Objects.equals(moves, tracked.rebalanceMoves)) {
       tracked.rebalanceMoves = moves;
       tracked.destinations =
-          moves == null ? null : new MoveDestinations(moves, proposed.getState().getLastTaskId());
+          moves == null ? null : new MoveDestinations(moves, proposed.getState().getLastTaskId(), proposed::addWork);
     }
     return new SlotClassifier(
         proposed.getState(),
@@ -425,15 +408,15 @@ public final class Reconciler {
 
   /** Returns the tasks that an update must not replace in place, or null until they are known. */
   private @Nullable Moves findUpdateMoves(
-      JobGoal goal, TrackedJob tracked, AvailabilityBudget budget) {
+      JobGoal goal, TrackedJob tracked) {
     // A job has one search for moves, which a second would cancel.
-    if (isRebalancing(goal)) {
+    if (goal.isRebalancing()) {
       return tracked.rebalanceMoves;
     }
     return goal.getSpec().getPlacement().getSpread().isEmpty()
             || !goal.strategy().movesTasks()
             || !tracked.table.hasAny(UPDATE_FLAGS)
-            || budget.getRolloutAllowance() == 0
+            || new AvailabilityBudget(goal, tracked.table).getRolloutAllowance() == 0
         ? Moves.NONE
         : findMoves(goal, tracked, goal.job().record().getRollout().getVersion());
   }
@@ -443,31 +426,6 @@ public final class Reconciler {
     return placements.findMoves(goal.job(), key);
   }
 
-  /** If a moved task has missed its destination, the rebalance searches again instead. */
-  private void endRebalance(JobGoal goal, TrackedJob tracked) {
-    String name = goal.job().name();
-    MoveDestinations destinations = tracked.destinations;
-    if (destinations == null
-        || tracked.table.hasAny(
-            SlotFlag.UNBALANCED.mask | SlotFlag.UNBALANCED_UNREACHABLE.mask | SlotFlag.MOVING.mask)
-        || workerWatcher.hasPendingChanges(tracked)) {
-      return;
-    }
-    if (tracked.finalSearchCount >= MAX_FINAL_SEARCH_COUNT
-        || !destinations.hasRemainingMoves(proposed, goal)) {
-      tracked.finalSearchCount = 0;
-      writeRecord(name, getJob(name).record().toBuilder().clearRebalanceSequence());
-      queue.markDirty(name);
-    } else if (destinations.hasDisconnectedWorker(proposed.getState())) {
-      queue.markDirtyAfter(name, MoveDestinations.POLL_INTERVAL_MILLIS);
-    } else if (tracked.table.getExtraCount() > 0
-        || tracked.table.findNext(SlotFlag.LIVE, goal.getSpec().getCount()) < 0) {
-      // Otherwise the search waits for former extra slots, which may hold a destination's room.
-      tracked.finalSearchCount++;
-      tracked.hasStaleMoves = true;
-      queue.markDirty(name);
-    }
-  }
 
   /** While the job has vacancies, the hold or else their placement gives the reason. */
   private void updateBlockedReason(JobGoal goal, SlotTable table) {
@@ -532,11 +490,8 @@ public final class Reconciler {
   }
 
   private JobGoal commitEdit(JobGoal goal, JobEdit edit) {
-    if (!edit.commitWrite()) {
-      return goal;
-    }
-    edit.getWrittenSlots().forEach(slot -> bulkWindow.recordOrder(slot.getTask().getId()));
-    return goal.withJob(getJob(goal.job().name()));
+    if (edit.commitWrite()) { edit.getWrittenSlots().forEach(slot -> bulkWindow.recordOrder(slot.getTask().getId())); }
+ return goal.withJob(getJob(goal.job().name()));
   }
 
   private void writeRecord(String name, Job.Builder record) {

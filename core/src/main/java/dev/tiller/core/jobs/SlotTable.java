@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job's slots, indexed by their {@link SlotFlag}s. It is a cache: it finds the slots that
+ * One job's slots, indexed by their {@link SlotFlag}s. It holds only facts, so discarding it loses nothing. It finds the slots that
  * changed by comparing states, so it also follows decisions that were rolled back or dropped. Only
  * a change of a worker must be announced, with {@link #invalidateSlot}.
  */
@@ -68,7 +68,7 @@ public final class SlotTable {
   }
 
   /** Returns the highest index up to {@code fromIndex} that has {@code flag}, or -1. */
-  int findPrevious(SlotFlag flag, int fromIndex) {
+  public int findPrevious(SlotFlag flag, int fromIndex) {
     if (!flag.isIn(presentFlags)) {
       return -1;
     }
@@ -99,8 +99,11 @@ public final class SlotTable {
     return newestUpdatedTaskId;
   }
 
-  /** Clears {@code flag} until the slot is classified again, so that an attempt is not repeated. */
-  void clearFlag(int index, SlotFlag flag) {
+  /**
+   * Records that the slot's own worker has refused the start that {@code flag} stands for. Once the
+   * slot is classified again, the start is attempted again.
+   */
+  void recordRefusal(int index, SlotFlag flag) {
     setFlags(index, flagsByIndex[index] & ~flag.mask);
   }
 

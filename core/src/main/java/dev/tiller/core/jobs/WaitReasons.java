@@ -63,7 +63,8 @@ public final class WaitReasons {
   private static AvailabilityBudget computeBudget(ClusterState state, JobGoal goal) {
     // No count of unavailable slots depends on the time.
     var classifier = new SlotClassifier(state, goal, null, 0, 0);
-    return Objects.requireNonNull(
-        AvailabilityBudget.compute(goal, new SlotTable(), classifier, Long.MAX_VALUE));
+    var table = new SlotTable();
+ AvailabilityBudget.refreshTable(goal, table, classifier, Long.MAX_VALUE);
+ return new AvailabilityBudget(goal, table);
   }
 }

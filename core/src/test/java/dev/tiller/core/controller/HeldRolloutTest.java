@@ -60,7 +60,7 @@ class HeldRolloutTest {
     }
 
     @Test
-    @ExpectedToFail("N630: the rebalance never ends, and keeps its extra slots")
+    
     void jobKeepsNoMoreTasksThanItsCount() {
       runFor(10 * DEADLINE_MILLIS);
 

@@ -1,6 +1,6 @@
 package dev.tiller.core.jobs.counted;
 
-import dev.tiller.core.decision.ProposedState;
+import java.util.function.LongConsumer;
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.search.Moves;
@@ -25,9 +25,11 @@ public final class MoveDestinations {
 
   private final Int2IntMap plannedCounts = new Int2IntLinkedOpenHashMap();
   private final long precedingTaskId;
+ private final LongConsumer workMeter;
 
   /** A task counts as moved if its id is above {@code precedingTaskId}. */
-  public MoveDestinations(Moves moves, long precedingTaskId) {
+  public MoveDestinations(Moves moves, long precedingTaskId, LongConsumer workMeter) {
+ this.workMeter = workMeter;
     moves
         .workerIds()
         .forEach(workerId -> plannedCounts.mergeInt((int) workerId, 1, Math::addExact));
@@ -35,25 +37,25 @@ public final class MoveDestinations {
   }
 
   /** Returns how many of the remaining moves could be placed now, at most {@code limit}. */
-  public int countPlaceableMoves(ProposedState proposed, JobGoal goal, int limit) {
-    return visitPlaceableMoves(proposed, goal, limit, _ -> {});
+  public int countPlaceableMoves(ClusterState state, JobGoal goal, int limit) {
+    return visitPlaceableMoves(state, goal, limit, _ -> {});
   }
 
   /** Returns the worker of each move that could be placed now, for at most {@code limit} moves. */
-  public Deque<Integer> listWorkers(ProposedState proposed, JobGoal goal, int limit) {
+  public Deque<Integer> listWorkers(ClusterState state, JobGoal goal, int limit) {
     Deque<Integer> workerIds = new ArrayDeque<>();
-    visitPlaceableMoves(proposed, goal, limit, workerIds::add);
+    visitPlaceableMoves(state, goal, limit, workerIds::add);
     return workerIds;
   }
 
   private int visitPlaceableMoves(
-      ProposedState proposed, JobGoal goal, int limit, IntConsumer action) {
+      ClusterState state, JobGoal goal, int limit, IntConsumer action) {
     int placeableCount = 0;
     int fullCount = 0;
     for (IntIterator workerIds = plannedCounts.keySet().iterator(); workerIds.hasNext(); ) {
       int workerId = workerIds.nextInt();
-      WorkerState worker = proposed.getState().findWorker(workerId);
-      int remainingCount = worker == null ? 0 : countRemainingMoves(proposed, goal, worker);
+      WorkerState worker = state.findWorker(workerId);
+      int remainingCount = worker == null ? 0 : countRemainingMoves(state, goal, worker);
       int count =
           worker != null && remainingCount > 0 && Fit.isPlaceable(worker)
               ? Math.min(remainingCount, SlotReservations.countFits(worker, goal.getSpec()))
@@ -77,17 +79,17 @@ public final class MoveDestinations {
    * Returns false if an extra slot on {@code worker} may leave room for fewer than {@code
    * moveCount} moves, or takes the room of one if fewer remain.
    */
-  boolean admitsExtraTask(ProposedState proposed, JobGoal goal, WorkerState worker, int moveCount) {
+  boolean admitsExtraTask(ClusterState state, JobGoal goal, WorkerState worker, int moveCount) {
     return !containsWorker(worker.id())
         || SlotReservations.countFits(worker, goal.getSpec())
-            > countRemainingMoves(proposed, goal, worker)
+            > countRemainingMoves(state, goal, worker)
         || SlotReservations.countFits(worker, goal.getSpec()) > moveCount
-        || countPlaceableMoves(proposed, goal, moveCount + 1) > moveCount;
+        || countPlaceableMoves(state, goal, moveCount + 1) > moveCount;
   }
 
   /** Returns whether a destination has fewer moved tasks than were planned for it. */
-  public boolean hasRemainingMoves(ProposedState proposed, JobGoal goal) {
-    return countPlaceableMoves(proposed, goal, 1) > 0 || !plannedCounts.isEmpty();
+  public boolean hasRemainingMoves(ClusterState state, JobGoal goal) {
+    return countPlaceableMoves(state, goal, 1) > 0 || !plannedCounts.isEmpty();
   }
 
   public boolean containsWorker(int workerId) {
@@ -103,8 +105,8 @@ public final class MoveDestinations {
         .anyMatch(worker -> worker != null && worker.status() == Worker.Status.DISCONNECTED);
   }
 
-  private int countRemainingMoves(ProposedState proposed, JobGoal goal, WorkerState worker) {
-    proposed.addWork(1 + worker.getSlotCount() / 4);
+  private int countRemainingMoves(ClusterState state, JobGoal goal, WorkerState worker) {
+    workMeter.accept(1 + worker.getSlotCount() / 4);
     int remainingCount = plannedCounts.get(worker.id());
     for (AssignedSlot assigned : worker.slots()) {
       if (assigned.jobName().equals(goal.job().name())

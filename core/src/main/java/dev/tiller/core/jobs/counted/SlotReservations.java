@@ -70,7 +70,7 @@ public final class SlotReservations {
   public boolean admitsExtraTask(WorkerState worker, int unwrittenCount) {
     int requiredCount = Math.max(1, table.getCount(SlotFlag.MOVING)) + unwrittenCount;
     return destinations == null
-        || destinations.admitsExtraTask(proposed, goal, worker, requiredCount);
+        || destinations.admitsExtraTask(proposed.getState(), goal, worker, requiredCount);
   }
 
   private boolean hasOnlyExtraSlots(Vacancies vacancies) {

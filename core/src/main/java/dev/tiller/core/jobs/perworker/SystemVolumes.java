@@ -30,10 +30,6 @@ public final class SystemVolumes {
     this.jobName = jobName;
   }
 
-  /** Returns how many of the job's first vacancies one pass may check and fill. */
-  public static int getVacancyLimit(JobGoal goal) {
-    return hasVolumePerWorker(goal) ? JobEdit.MAX_SLOT_COUNT : Integer.MAX_VALUE;
-  }
 
   /**
    * Moves some misplaced volumes into or out of the slots of {@code vacantIndexes}, and returns

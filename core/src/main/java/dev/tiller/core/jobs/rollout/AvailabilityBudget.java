@@ -1,6 +1,6 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.decision.ProposedState;
+import java.util.function.LongConsumer;
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.jobs.SlotClassifier;
 import dev.tiller.core.jobs.SlotFlag;
@@ -30,7 +30,8 @@ public final class AvailabilityBudget {
   private int stoppedCount;
   private int updatedCount;
 
-  private AvailabilityBudget(JobGoal goal, SlotTable table) {
+  /** {@code table} must be current. */
+ public AvailabilityBudget(JobGoal goal, SlotTable table) {
     this.goal = goal;
     this.spec = goal.getSpec();
     this.table = table;
@@ -41,21 +42,19 @@ public final class AvailabilityBudget {
   }
 
   /**
-   * Makes {@code table} current, with the extra slots that the job needs now. Returns null if the
+   * Makes {@code table} current, with the extra slots that the job needs now. Returns false if the
    * classifier's work reached {@code workLimit} first.
    */
-  public static @Nullable AvailabilityBudget compute(
-      JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
+  public static boolean refreshTable(JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
     if (!table.refreshSlots(classifier, workLimit)) {
-      return null;
+      return false;
     }
-    var budget = new AvailabilityBudget(goal, table);
-    int extraCount = budget.countExtraSlots();
+    int extraCount = new AvailabilityBudget(goal, table).countExtraSlots();
     if (extraCount == table.getExtraCount()) {
-      return budget;
+      return true;
     }
     table.setExtraCount(extraCount);
-    return table.refreshSlots(classifier, workLimit) ? new AvailabilityBudget(goal, table) : null;
+    return table.refreshSlots(classifier, workLimit);
   }
 
   private int countExtraSlots() {
@@ -115,8 +114,8 @@ public final class AvailabilityBudget {
    * Returns how many more tasks may be restarted for a failed health check. Such a task is
    * unavailable already, so only the other restarts count.
    */
-  public int countAllowedRestarts(ProposedState proposed) {
-    int restartCount = table.getCount(SlotFlag.RESTARTING) - countDisplacedRestarts(proposed);
+  public int countAllowedRestarts(LongConsumer workMeter) {
+    int restartCount = table.getCount(SlotFlag.RESTARTING) - countDisplacedRestarts(workMeter);
     return Math.max(0, spec.getMaxUnavailable() - restartCount);
   }
 
@@ -124,7 +123,7 @@ public final class AvailabilityBudget {
    * Counts the restarted slots that wait for a worker while a task that started after their stop is
    * healthy. That task may have taken their capacity, and it shows that a restart can succeed.
    */
-  private int countDisplacedRestarts(ProposedState proposed) {
+  private int countDisplacedRestarts(LongConsumer workMeter) {
     IntTrie<Slot> slots = goal.job().slots();
     List<Slot> vacantSlots =
         table
@@ -137,7 +136,7 @@ public final class AvailabilityBudget {
     if (vacantSlots.isEmpty()) {
       return 0;
     }
-    proposed.addWork(slots.size() / 4);
+    workMeter.accept(slots.size() / 4);
     long lastStartMillis =
         slots.toList().stream()
             .map(Slot::getTask)

@@ -1,6 +1,7 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -24,20 +25,21 @@ public final class StableCapacity {
   private StableCapacity() {}
 
   /**
-   * Returns how many slots of {@code job} may start {@code stable} once the job's own tasks, and
+   * Returns how many slots of the job may start {@code stable} once the job's own tasks, and
    * those that it can preempt, have ended. It visits the slots of all matching workers.
    */
-  static long countFillableSlots(ProposedState proposed, JobState job, JobSpec stable) {
+  public static long countFillableSlots(JobFacts facts, JobSpec stable) {
+ JobState job = facts.goal().job();
     Placement placement = JobSpecs.getEffectivePlacement(stable);
     int count = job.getSpec().getCount();
     boolean usesVolumes = Volumes.hasSlotVolume(stable);
     Predicate<Slot> isPinned = slot -> usesVolumes && slot.hasVolume() && slot.getIndex() < count;
     long pinnedFitCount = 0;
     long spareFitCount = 0;
-    for (WorkerState worker : proposed.getState().getWorkers().toList()) {
-      proposed.addWork(Work.estimateMatch(placement));
+    for (WorkerState worker : facts.state().getWorkers().toList()) {
+      facts.workMeter().accept(Work.estimateMatch(placement));
       if (Fit.matchesPlacement(worker, placement)) {
-        int fitCount = countFits(proposed, job, stable, worker);
+        int fitCount = countFits(facts.state(), job, stable, worker);
         long pinnedCount =
             SlotVolumes.streamSlots(job, worker)
                 .filter(slot -> isPinned.test(slot) && !slot.getVolume().getMissing())
@@ -52,7 +54,7 @@ public final class StableCapacity {
   }
 
   private static int countFits(
-      ProposedState proposed, JobState job, JobSpec stable, WorkerState worker) {
+      ClusterState state, JobState job, JobSpec stable, WorkerState worker) {
     Resources resources = stable.getTask().getResources();
     WorkerUsage free = Fit.getFreeResources(worker);
     boolean hasOwnTask = false;
@@ -60,7 +62,7 @@ public final class StableCapacity {
       boolean isOwnSlot = assigned.jobName().equals(job.name());
       hasOwnTask |= isOwnSlot;
       if (isOwnSlot
-          || PreemptibleCapacities.getVictimPriority(proposed.getState(), assigned.jobName())
+          || PreemptibleCapacities.getVictimPriority(state, assigned.jobName())
               < job.getSpec().getPriority()) {
         free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
       } else if (holdsStaticPort(assigned.slot(), resources)) {
