@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param active false if the job is to have no task
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
- * @param stable the stable version until the rollout has succeeded, otherwise {@code target}.
+ * @param stable the stable version while a slot may start it, otherwise {@code target}. A system job's slot may do so until the rollout has succeeded.
  */
 public record JobGoal(
     JobState job,
@@ -52,7 +53,7 @@ public record JobGoal(
     Rollout rollout = record.getRollout();
     boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
     JobVersion stored =
-        held || rollout.getStatus() != Rollout.Status.SUCCEEDED
+        held || (spec.getType() == JobType.SYSTEM && rollout.getStatus() != Rollout.Status.SUCCEEDED)
             ? job.findStableOrFallbackVersion()
             : null;
     JobVersion stable =
@@ -114,7 +115,7 @@ public record JobGoal(
   }
 
   /** Returns whether the empty slot {@code index} may start {@link #stable}. */
-  boolean mayStartStableVersion(ClusterState state, int index, @Nullable Slot slot) {
+  public boolean mayStartStableVersion(ClusterState state, int index, @Nullable Slot slot) {
     return !isFallbackDisabled()
         && (!strategy.hasSlotPerWorker()
             || strategy.isRegular(state, stable.getSpec(), index, slot));
@@ -127,7 +128,7 @@ public record JobGoal(
   }
 
   /** See {@link SlotFlag#RESTORED}. */
-  boolean isRestored(Slot slot) {
+  public boolean isRestored(Slot slot) {
     return wasRestored(slot)
         && stable.getRevision() != target.getRevision()
         && !desiresTarget(slot);

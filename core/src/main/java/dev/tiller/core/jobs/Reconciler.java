@@ -398,7 +398,7 @@ public final class Reconciler {
       tracked.destinations =
           moves == null ? null : new MoveDestinations(moves, proposed.getState().getLastTaskId(), proposed::addWork);
     }
-    return new SlotClassifier(
+    return SlotClassifier.create(
         proposed.getState(),
         goal,
         tracked.rebalanceMoves,

@@ -1,5 +1,7 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.jobs.counted.CountedClassifier;
+import dev.tiller.core.jobs.perworker.PerWorkerClassifier;
 import static dev.tiller.core.jobs.SlotFlag.ABANDONED;
 import static dev.tiller.core.jobs.SlotFlag.AWAITED;
 import static dev.tiller.core.jobs.SlotFlag.BACKING_OFF;
@@ -7,14 +9,7 @@ import static dev.tiller.core.jobs.SlotFlag.CANARY_CANDIDATE;
 import static dev.tiller.core.jobs.SlotFlag.COMPLETED;
 import static dev.tiller.core.jobs.SlotFlag.DRAINING;
 import static dev.tiller.core.jobs.SlotFlag.EVICTED;
-import static dev.tiller.core.jobs.SlotFlag.EXTRA_AVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.EXTRA_OUTDATED;
-import static dev.tiller.core.jobs.SlotFlag.EXTRA_SILENT;
-import static dev.tiller.core.jobs.SlotFlag.EXTRA_UNMARKED;
-import static dev.tiller.core.jobs.SlotFlag.EXTRA_UPDATED;
-import static dev.tiller.core.jobs.SlotFlag.FAILED_ON_NEW_WORKER;
 import static dev.tiller.core.jobs.SlotFlag.FAILING;
-import static dev.tiller.core.jobs.SlotFlag.FAILING_EXEMPT;
 import static dev.tiller.core.jobs.SlotFlag.HEALTHY_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.LIVE;
 import static dev.tiller.core.jobs.SlotFlag.LOCAL_VACANCY;
@@ -25,22 +20,17 @@ import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
 import static dev.tiller.core.jobs.SlotFlag.PENDING_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
-import static dev.tiller.core.jobs.SlotFlag.REGULAR;
 import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
 import static dev.tiller.core.jobs.SlotFlag.RESTORED;
-import static dev.tiller.core.jobs.SlotFlag.RETAINED;
 import static dev.tiller.core.jobs.SlotFlag.SIGNAL_DUE;
 import static dev.tiller.core.jobs.SlotFlag.SILENT;
 import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.STARTING;
 import static dev.tiller.core.jobs.SlotFlag.SURPLUS;
-import static dev.tiller.core.jobs.SlotFlag.SURPLUS_AVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.SURPLUS_EXTRA;
 import static dev.tiller.core.jobs.SlotFlag.TARGET_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.UNAVAILABLE;
 import static dev.tiller.core.jobs.SlotFlag.UNBALANCED;
 import static dev.tiller.core.jobs.SlotFlag.UNBALANCED_UNREACHABLE;
-import static dev.tiller.core.jobs.SlotFlag.UNPLACEABLE;
 import static dev.tiller.core.jobs.SlotFlag.UNREACHABLE;
 import static dev.tiller.core.jobs.SlotFlag.UPDATED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
@@ -77,13 +67,13 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the flags of one slot from one state. It reads no other slot of the job. */
-public final class SlotClassifier {
+public abstract class SlotClassifier {
   /** A rollout fails once one slot has failed this often in a row with the new revision. */
-  private static final int ROLLOUT_FAILURE_COUNT = 3;
+  protected static final int ROLLOUT_FAILURE_COUNT = 3;
 
   static final long UPDATE_FLAGS = SlotFlag.createMask(OUTDATED, OUTDATED_UNAVAILABLE);
 
-  private static final long REGULAR_ONLY_FLAGS =
+  protected static final long REGULAR_ONLY_FLAGS =
       SlotFlag.createMask(
           UNAVAILABLE,
           STARTING,
@@ -105,7 +95,7 @@ public final class SlotClassifier {
    *
    * @param rebalanceSequence not 0 once the moves of that rebalance are known
    */
-  record Inputs(
+  public record Inputs(
       boolean active,
       boolean purged,
       boolean stopForced,
@@ -123,21 +113,27 @@ public final class SlotClassifier {
       long rebalanceSequence,
       Moves moves) {}
 
-  private final ClusterState state;
-  private final JobGoal goal;
-  private final JobState job;
-  private final JobSpec spec;
+  protected final ClusterState state;
+  protected final JobGoal goal;
+  protected final JobState job;
+  protected final JobSpec spec;
   private final JobStrategy strategy;
   private final Moves moves;
-  private final Inputs inputs;
+  protected final Inputs inputs;
   private final long nowNanos;
   private final long wallMillis;
-  private final int workPerSlot;
-  private long work;
+  protected final int workPerSlot;
+  protected long work;
   private long delayMillis;
 
   /** {@code moves} are those of the job's rebalance, if they are known. */
-  SlotClassifier(
+  static SlotClassifier create(ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
+    return goal.strategy().hasSlotPerWorker()
+        ? new PerWorkerClassifier(state, goal, nowNanos, wallMillis)
+        : new CountedClassifier(state, goal, moves, nowNanos, wallMillis);
+  }
+
+  protected SlotClassifier(
       ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
     this.state = state;
     this.goal = goal;
@@ -204,33 +200,25 @@ public final class SlotClassifier {
     return delayMillis;
   }
 
-  long classifySlot(int index, int extraCount) {
+  final long classifySlot(int index, int extraCount) {
     work += workPerSlot;
     delayMillis = Long.MAX_VALUE;
     Slot slot = job.slots().get(index);
     long flags = slot != null && slot.hasTask() ? LIVE.mask | classifyShutdown(slot) : 0;
     if (!goal.active()) {
       return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
+    } else if (slot != null) {
+      flags |= classifyHealthRestart(slot);
+      flags |= isHealthyCanary(slot) ? HEALTHY_CANARY.mask | UPDATE_BEGUN.mask : 0;
+      flags |= slot.hasTask() && goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
     }
-    flags |= slot == null ? 0 : classifyHealthRestart(slot);
-    flags |= isHealthyCanary(slot) ? HEALTHY_CANARY.mask | UPDATE_BEGUN.mask : 0;
-    if (slot != null && slot.hasTask()) {
-      flags |= classifyPosition(index, slot.getTask());
-      flags |= goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
-    }
-    if (strategy.isRegular(state, spec, index, slot)) {
-      return flags | REGULAR.mask | applyExemption(index, slot, classifyDesiredSlot(index, slot));
-    }
-    if (strategy.hasSlotPerWorker()) {
-      return flags | classifyIneligibleSlot(index, slot);
-    }
-    if (!strategy.movesTasks() || index >= spec.getCount() + extraCount) {
-      return (flags & ~EXTRA_UNMARKED.mask) | (slot == null ? 0 : classifySurplusSlot(slot));
-    }
-    return flags | classifyExtraSlot(index, slot);
+    return flags | classifyByIndex(index, slot, extraCount);
   }
 
-  private boolean isHealthyCanary(@Nullable Slot slot) {
+  /** Returns the flags that depend on whether the active job asks for the slot {@code index}. */
+  protected abstract long classifyByIndex(int index, @Nullable Slot slot, int extraCount);
+
+  protected boolean isHealthyCanary(@Nullable Slot slot) {
     return slot != null
         && inputs.needsManualPromotion()
         && CanaryHealth.isHealthyCanary(state, job, slot);
@@ -249,71 +237,14 @@ public final class SlotClassifier {
             && !isOver(inputs.progressDeadlineMillis() - elapsedMillis));
   }
 
-  private long classifyPosition(int index, Task task) {
-    return strategy.hasSlotPerWorker() || Slots.isStopping(task)
-        ? 0
-        : EXTRA_UNMARKED.maskIf(task.getExtra() != goal.isExtra(index))
-            | UPDATE_BEGUN.maskIf(
-                inputs.limitedToCanaries() && task.getRevision() == inputs.targetRevision());
-  }
 
-  private long classifyExtraSlot(int index, @Nullable Slot slot) {
-    long desired = classifyDesiredSlot(index, slot);
-    if (slot != null && goal.isHeld()) {
-      // An unavailable task of a third revision gives way to one of the stable version.
-      boolean isStable = slot.getTask().getRevision() == inputs.stableRevision();
-      desired |= SURPLUS.maskIf(OUTDATED_UNAVAILABLE.isIn(desired) && !isStable);
-      desired &= ~(OUTDATED.mask | OUTDATED_UNAVAILABLE.mask);
-    }
-    // A rebalance may have stopped the task to free its worker.
-    desired &= ~REPLACEABLE.maskIf(inputs.rebalanceSequence() != 0);
-    return (desired & ~REGULAR_ONLY_FLAGS)
-        | EXTRA_AVAILABLE.maskIf(!UNAVAILABLE.isIn(desired))
-        | EXTRA_UPDATED.maskIf(UPDATED.isIn(desired))
-        | EXTRA_OUTDATED.maskIf(OUTDATED.isIn(desired))
-        | EXTRA_SILENT.maskIf(SILENT.isIn(desired));
-  }
 
-  /** Classifies a system job's slot that the target version does not ask for. */
-  private long classifyIneligibleSlot(int index, @Nullable Slot slot) {
-    long surplus = slot == null ? 0 : classifySurplusSlot(slot);
-    if (!inputs.retainsSlots()) {
-      return surplus;
-    }
-    work += workPerSlot + Work.estimateMatch(goal.stable().getSpec().getPlacement());
-    boolean matchesStable = goal.mayStartStableVersion(state, index, slot);
-    WorkerState worker = state.findWorker(index);
-    boolean matchesTarget =
-        worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
-    if (slot != null && slot.hasTask()) {
-      return UNPLACEABLE.maskIf(matchesTarget)
-          | (mayRetainTask(index, slot.getTask())
-              ? RETAINED.mask
-              : surplus | RETAINED.maskIf(matchesStable));
-    } else if (matchesStable) {
-      return RETAINED.mask | (classifyRestart(index, slot, goal.stable()) & ~REGULAR_ONLY_FLAGS);
-    } else if (!matchesTarget) {
-      return surplus;
-    }
-    // A canary that was healthy keeps its record until its worker returns, so that no further
-    // slot is updated.
-    return UNPLACEABLE.mask | (isHealthyCanary(slot) ? 0 : surplus);
-  }
 
-  private boolean mayRetainTask(int index, Task task) {
-    WorkerState worker = state.findWorker(task.getWorkerId());
-    JobVersion version = job.findRevision(task.getRevision());
-    return !Slots.isStopping(task)
-        && worker != null
-        && version != null
-        && !EVICTED.isIn(classifyActiveTask(index, task, worker, isReachable(worker, task)))
-        && mayStayOnWorker(worker, version);
-  }
 
-  private boolean mayStayOnWorker(WorkerState worker, JobVersion version) {
+  protected boolean mayStayOnWorker(WorkerState worker, JobVersion version) {
     Placement placement = JobSpecs.getEffectivePlacement(version.getSpec());
-    return version.getRevision() == inputs.targetRevision()
-        ? Fit.matchesPlacement(worker, placement)
+    // Only constraints can exceed a limit of work.
+ return version.getRevision() == inputs.targetRevision() || placement.getConstraintsCount() == 0 ? Fit.matchesPlacement(worker, placement)
         : Work.mayMatchPlacement(charge -> work += charge, worker, placement);
   }
 
@@ -330,36 +261,18 @@ public final class SlotClassifier {
     return flags;
   }
 
-  private static boolean isRemovable(Slot slot, boolean deletesRecord) {
+  protected static boolean isRemovable(Slot slot, boolean deletesRecord) {
     return slot.hasTask()
         ? !Slots.isStopping(slot.getTask())
         : deletesRecord && !Volumes.hasOnlyVolume(slot);
   }
 
-  private long classifySurplusSlot(Slot slot) {
-    Task task = slot.getTask();
-    long flags = EXTRA_SILENT.maskIf(slot.hasTask() && isSilent(task));
-    if (!isRemovable(slot, !isCompleted(slot))) {
-      return flags;
-    }
-    WorkerState worker = slot.hasTask() ? state.findWorker(task.getWorkerId()) : null;
-    boolean mayStay =
-        strategy.movesTasks()
-            && task.getHealthy()
-            && worker != null
-            && isReachable(worker, task)
-            && !isPastDrainDeadline(worker)
-            && job.findRevision(task.getRevision()) != null;
-    SlotFlag keptFlag = task.getExtra() ? SURPLUS_EXTRA : SURPLUS_AVAILABLE;
-    return flags | (mayStay ? keptFlag : SURPLUS).mask;
-  }
 
-  private long classifyDesiredSlot(int index, @Nullable Slot slot) {
+  protected long classifyDesiredSlot(int index, @Nullable Slot slot) {
     long flags;
     if (slot == null || !slot.hasTask()) {
       flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot);
-      boolean isVacant = TARGET_VACANCY.isIn(flags) || SlotFlag.VOLUME_MISSING.isIn(flags);
-      flags |= PRIOR_VACANCY.maskIf(isVacant && wasEmptyBeforeRollout(index, slot));
+      
     } else {
       Task task = slot.getTask();
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -393,65 +306,10 @@ public final class SlotClassifier {
         && (isSystemJob || (goal.isPinned(slot, spec) && Volumes.isOnWorker(slot, worker.info())));
   }
 
-  private boolean wasEmptyBeforeRollout(int index, @Nullable Slot slot) {
-    JobVersion stable = job.findVersion(job.record().getStableVersion());
-    JobVersion first = job.findVersion(inputs.rolloutVersion());
-    return stable != null
-        && first != null
-        && strategy.movesTasks()
-        && job.record().getRollout().getStableBlocked()
-        && index < stable.getSpec().getCount()
-        && (slot == null
-            || (slot.getLastEnd().getEndedAtMs() < first.getCreatedAtMs()
-                && slot.getLastEnd().getReason() != StopReason.UPDATED));
-  }
 
-  /** An exempt slot holds up the rollout only until its first new task is healthy or has failed. */
-  private long applyExemption(int index, @Nullable Slot slot, long flags) {
-    if (!UNAVAILABLE.isIn(flags) || !isExempt(slot)) {
-      return flags;
-    }
-    boolean failed = slot != null && slot.getFailureCount() > 0 && isInRollout(slot.getLastEnd());
-    boolean failing =
-        FAILING.isIn(flags)
-            || (slot != null && failed && slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT);
-    // A failing slot is no canary, so that another worker is tried.
-    return (flags
-            & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | UPDATE_BEGUN.maskIf(failing)))
-        | AWAITED.maskIf(STARTING.isIn(flags) && !failed)
-        | FAILING_EXEMPT.maskIf(failing)
-        | FAILED_ON_NEW_WORKER.maskIf(failed && isNewWorker(index));
-  }
 
-  private boolean isNewWorker(int workerId) {
-    JobVersion stable = job.findVersion(job.record().getStableVersion());
-    WorkerState worker = state.findWorker(workerId);
-    if (!inputs.retainsSlots() || worker == null) {
-      return false;
-    } else if (stable == null || stable.getSpec().getType() != spec.getType()) {
-      return true;
-    }
-    work += Work.estimateMatch(stable.getSpec().getPlacement());
-    return !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(stable.getSpec()));
-  }
 
-  private boolean isExempt(@Nullable Slot slot) {
-    if (slot != null && goal.isRestored(slot) && slot.getFailureCount() > 0) {
-      // The stable version fails on its worker too.
-      return true;
-    }
-    return strategy.isExempt(job, slot)
-        && (slot == null || !hasDisconnectedInRollout(slot.getTask()));
-  }
 
-  private boolean hasDisconnectedInRollout(Task task) {
-    WorkerState worker = task.getHealthy() ? state.findWorker(task.getWorkerId()) : null;
-    long startSequence = job.record().getRollout().getStartSequence();
-    return worker != null
-        && worker.status() == Worker.Status.DISCONNECTED
-        && startSequence != 0
-        && worker.worker().getStatusSequence() > startSequence;
-  }
 
   private long classifyStoppingTask(Slot slot, Task task) {
     StopReason reason = task.getStopReason();
@@ -468,7 +326,7 @@ public final class SlotClassifier {
         | REPLACEABLE.maskIf(replaceable);
   }
 
-  private long classifyActiveTask(
+  protected long classifyActiveTask(
       int index, Task task, @Nullable WorkerState worker, boolean reachable) {
     // In a change of type from version 0.3.0, a system revision may be on another slot's worker.
     boolean isTarget =
@@ -553,7 +411,7 @@ public final class SlotClassifier {
   }
 
   /** Returns whether and when an empty slot gets a task of {@code version}. */
-  private long classifyRestart(int index, @Nullable Slot slot, JobVersion version) {
+  protected long classifyRestart(int index, @Nullable Slot slot, JobVersion version) {
     long flags = 0;
     if (slot != null
         && slot.getFailureCount() > 0
@@ -585,26 +443,26 @@ public final class SlotClassifier {
         | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot) >= 0);
   }
 
-  private boolean isInRollout(TaskEnd end) {
+  protected boolean isInRollout(TaskEnd end) {
     return end.getRevision() == inputs.targetRevision()
         && end.getJobVersion() >= inputs.rolloutVersion();
   }
 
-  private boolean isCompleted(Slot slot) {
+  protected boolean isCompleted(Slot slot) {
     return strategy.runsToCompletion() && EquivalentRevisions.isCompletion(job, slot.getLastEnd());
   }
 
-  private static boolean isReachable(WorkerState worker, Task task) {
+  protected static boolean isReachable(WorkerState worker, Task task) {
     return worker.status() == Worker.Status.READY && worker.incarnation() == task.getIncarnation();
   }
 
-  private boolean isSilent(Task task) {
+  protected boolean isSilent(Task task) {
     return inputs.surgesAfterSilence()
         && task.getSilentRenewalSequence() != 0
         && task.getSilentRenewalSequence() == state.getRenewalSequence(task);
   }
 
-  private boolean isPastDrainDeadline(WorkerState worker) {
+  protected boolean isPastDrainDeadline(WorkerState worker) {
     return worker.isDraining() && isOver(worker.worker().getDrainDeadlineAtMs() - wallMillis);
   }
 

@@ -125,11 +125,11 @@ public enum SlotFlag {
   public final long mask = 1L << bitIndex;
 
   /** Returns this flag's mask if {@code condition} holds, or else 0. */
-  long maskIf(boolean condition) {
+  public long maskIf(boolean condition) {
     return condition ? mask : 0;
   }
 
-  boolean isIn(long flags) {
+  public boolean isIn(long flags) {
     return (flags & mask) != 0;
   }
 

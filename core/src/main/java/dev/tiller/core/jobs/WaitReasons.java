@@ -62,7 +62,7 @@ public final class WaitReasons {
 
   private static AvailabilityBudget computeBudget(ClusterState state, JobGoal goal) {
     // No count of unavailable slots depends on the time.
-    var classifier = new SlotClassifier(state, goal, null, 0, 0);
+    var classifier = SlotClassifier.create(state, goal, null, 0, 0);
     var table = new SlotTable();
  AvailabilityBudget.refreshTable(goal, table, classifier, Long.MAX_VALUE);
  return new AvailabilityBudget(goal, table);

@@ -136,8 +136,7 @@ public final class CountedDecider implements Rollouts.Rules {
    */
   private static boolean awaitsExtraSlots(JobState job, SlotTable table) {
     int firstIndex = job.getSpec().getCount();
-    return table.getExtraCount() > 0
-        && table.getCount(SlotFlag.UNAVAILABLE) == 0
+    return table.getExtraCount() > 0 && table.getExtraCount() <= table.getCount(SlotFlag.STOP_DELAYED) && table.getCount(SlotFlag.UNAVAILABLE) == 0
         && IntStream.range(firstIndex, firstIndex + table.getExtraCount())
             .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED));
   }
@@ -145,8 +144,7 @@ public final class CountedDecider implements Rollouts.Rules {
   /** Such a task shows that the version works, and is stopped after a deadline of its own. */
   private static boolean mayExtraTaskHoldCapacity(JobState job, SlotTable table) {
     long revision = job.getCurrentVersion().getRevision();
-    return table.getCount(SlotFlag.TARGET_VACANCY) > 0
-        && table
+    return table.getCount(SlotFlag.TARGET_VACANCY) > 0 && table.getCount(SlotFlag.SURPLUS_EXTRA) > 0 && table
             .streamIndexes(SlotFlag.SURPLUS_EXTRA)
             .mapToObj(job.slots()::get)
             .anyMatch(slot -> slot != null && slot.getTask().getRevision() == revision);

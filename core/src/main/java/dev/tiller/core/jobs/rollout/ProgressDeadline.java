@@ -135,7 +135,7 @@ final class ProgressDeadline {
   /** A task that the rollout did not stop counts only while such tasks alone use up the budget. */
   private static boolean awaitsShutdownDelay(SlotTable table) {
     return table.getCount(SlotFlag.UPDATE_DELAYED) > 0
-        || (table.getCount(SlotFlag.UNAVAILABLE) > 0
+        || (table.getCount(SlotFlag.UNAVAILABLE) > 0 && table.getCount(SlotFlag.UNAVAILABLE) <= table.getCount(SlotFlag.STOP_DELAYED)
             && table
                 .streamIndexes(SlotFlag.UNAVAILABLE)
                 .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED)));
