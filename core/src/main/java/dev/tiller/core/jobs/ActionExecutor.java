@@ -1,14 +1,15 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.versions.AutomaticReverts;
 import dev.tiller.core.model.Job;
-import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.model.JobWrite;
-import java.util.List;
-import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
+import java.util.List;
+
 /** Turns the actions of one {@link JobDecision} into writes to the proposed state. */
 final class ActionExecutor {
   private final ProposedState proposed;
@@ -17,7 +18,8 @@ final class ActionExecutor {
   private final JobEdit edit;
   private final VacancyFiller filler;
 
-  ActionExecutor(ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
+  ActionExecutor(
+      ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
     this.proposed = proposed;
     this.goal = goal;
     this.tracked = tracked;
@@ -54,17 +56,21 @@ final class ActionExecutor {
           edit.vacateSlot(slot);
         }
       }
-      case JobAction.UpdateTasksInPlace(List<Slot> slots, int maxCount) -> updateInPlace(slots, maxCount);
+      case JobAction.UpdateTasksInPlace(List<Slot> slots, int maxCount) ->
+          updateInPlace(slots, maxCount);
       case JobAction.AddSuccessor(Slot slot) -> filler.addSuccessor(slot);
       case JobAction.StartOnOwnWorker(int index) -> filler.startOnOwnWorker(index);
       case JobAction.DiscardMoves() -> tracked.hasStaleMoves = true;
-      case JobAction.EndRebalance() -> writeRecord(goal.job().record().toBuilder().clearRebalanceSequence());
+      case JobAction.EndRebalance() ->
+          writeRecord(goal.job().record().toBuilder().clearRebalanceSequence());
     }
   }
 
   private void updateInPlace(List<Slot> slots, int maxCount) {
     int count = 0;
-    for (int position = 0; position < slots.size() && count < maxCount && !edit.isFull(); position++) {
+    for (int position = 0;
+        position < slots.size() && count < maxCount && !edit.isFull();
+        position++) {
       count += edit.replaceTask(slots.get(position), goal.target()) ? 1 : 0;
     }
   }
@@ -72,7 +78,13 @@ final class ActionExecutor {
   private void failRollout(Rollout.Builder cause) {
     if (!AutomaticReverts.revertJob(proposed, goal.job(), cause)) {
       Job.Builder record = goal.job().record().toBuilder();
-      record.getRolloutBuilder().clearFailedTask().clearFailedSlotIndex().clearLastProgress().mergeFrom(cause.build()).setStatus(Rollout.Status.FAILED);
+      record
+          .getRolloutBuilder()
+          .clearFailedTask()
+          .clearFailedSlotIndex()
+          .clearLastProgress()
+          .mergeFrom(cause.build())
+          .setStatus(Rollout.Status.FAILED);
       writeRecord(record);
     }
   }

@@ -2,10 +2,11 @@ package dev.tiller.core.jobs;
 
 import dev.tiller.core.jobs.versions.AutomaticReverts;
 import dev.tiller.core.model.JobWrite;
-import java.util.List;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
+import java.util.List;
+
 /** One change that a {@link JobDecision} asks for. {@link ActionExecutor} makes it. */
 public sealed interface JobAction {
   /** The job has changed once it is made, so it is the only action of its decision. */
@@ -13,7 +14,9 @@ public sealed interface JobAction {
 
   record WriteRecords(JobWrite write) implements RolloutAction {}
 
-  /** Reverts the job, or else marks its rollout. {@code cause} has the detail and the failed task. */
+  /**
+   * Reverts the job, or else marks its rollout. {@code cause} has the detail and the failed task.
+   */
   record FailRollout(Rollout cause) implements RolloutAction {}
 
   /** See {@link AutomaticReverts#finishRevert}. */
@@ -27,10 +30,16 @@ public sealed interface JobAction {
 
   record MarkExtraTask(Slot slot) implements JobAction {}
 
-  /** Stops the slot's task for the target revision, which starts on the same worker if {@code mayStay} and it fits. */
+  /**
+   * Stops the slot's task for the target revision, which starts on the same worker if {@code
+   * mayStay} and it fits.
+   */
   record UpdateTask(Slot slot, boolean mayStay) implements JobAction {}
 
-  /** Replaces the tasks of the first {@code maxCount} of {@code slots} whose successor fits their worker. */
+  /**
+   * Replaces the tasks of the first {@code maxCount} of {@code slots} whose successor fits their
+   * worker.
+   */
   record UpdateTasksInPlace(List<Slot> slots, int maxCount) implements JobAction {}
 
   /** Gives a stopping task a successor on its worker, if that fits. */

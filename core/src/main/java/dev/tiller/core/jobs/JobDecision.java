@@ -1,17 +1,18 @@
 package dev.tiller.core.jobs;
 
-import java.util.ArrayList;
+import dev.tiller.core.jobs.JobTimers.Timer;
 import dev.tiller.core.jobs.counted.CountedDecider;
+import dev.tiller.core.jobs.perworker.PerWorkerDecider;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
-import dev.tiller.core.jobs.perworker.PerWorkerDecider;
-import dev.tiller.core.jobs.JobTimers.Timer;
 
 /**
  * What one job needs now. Any prefix of {@code actions} keeps the availability budget.
  *
- * @param delayMillis until the job needs another decision although no fact changes, or {@link #NEVER}
+ * @param delayMillis until the job needs another decision although no fact changes, or {@link
+ *     #NEVER}
  */
 public record JobDecision(List<JobAction> actions, JobTimers timers, long delayMillis) {
   public static final long NEVER = Long.MAX_VALUE;
@@ -24,7 +25,8 @@ public record JobDecision(List<JobAction> actions, JobTimers timers, long delayM
     } else {
       new CountedDecider(facts, builder).decideJob();
     }
-    return new JobDecision(builder.actions, builder.timers, builder.isFull() ? 0 : builder.delayMillis);
+    return new JobDecision(
+        builder.actions, builder.timers, builder.isFull() ? 0 : builder.delayMillis);
   }
 
   /** Collects one decision, with at most one action for each of a bounded number of slots. */
@@ -97,7 +99,8 @@ public record JobDecision(List<JobAction> actions, JobTimers timers, long delayM
         stopTimer(timer);
         return false;
       }
-      long remainingMillis = facts.goal().getSpec().getUpdate().getProgressDeadlineMs() - runTimer(timer);
+      long remainingMillis =
+          facts.goal().getSpec().getUpdate().getProgressDeadlineMs() - runTimer(timer);
       if (remainingMillis > 0) {
         wakeAfter(remainingMillis);
       }

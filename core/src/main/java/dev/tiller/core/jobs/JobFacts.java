@@ -1,13 +1,14 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.state.ClusterState;
-import java.util.function.LongConsumer;
-import dev.tiller.core.jobs.counted.MoveDestinations;
-import dev.tiller.core.placement.search.Moves;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.counted.MoveDestinations;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.placement.search.Moves;
+import dev.tiller.core.state.ClusterState;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything that a decision about one job reads, other than its {@link JobTimers}. A decision
  * changes none of it.

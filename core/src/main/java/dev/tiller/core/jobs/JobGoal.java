@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.model.JobType;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
@@ -9,6 +8,7 @@ import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param active false if the job is to have no task
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
- * @param stable the stable version while a slot may start it, otherwise {@code target}. A system job's slot may do so until the rollout has succeeded.
+ * @param stable the stable version while a slot may start it, otherwise {@code target}. A system
+ *     job's slot may do so until the rollout has succeeded.
  */
 public record JobGoal(
     JobState job,
@@ -53,7 +54,9 @@ public record JobGoal(
     Rollout rollout = record.getRollout();
     boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
     JobVersion stored =
-        held || (spec.getType() == JobType.SYSTEM && rollout.getStatus() != Rollout.Status.SUCCEEDED)
+        held
+                || (spec.getType() == JobType.SYSTEM
+                    && rollout.getStatus() != Rollout.Status.SUCCEEDED)
             ? job.findStableOrFallbackVersion()
             : null;
     JobVersion stable =
@@ -91,7 +94,9 @@ public record JobGoal(
 
   /** A rebalance waits for a running rollout, which restores the spread by itself. */
   public boolean isRebalancing() {
-    return job.record().getRebalanceSequence() != 0 && active && job.record().getRollout().getStatus() != Rollout.Status.RUNNING;
+    return job.record().getRebalanceSequence() != 0
+        && active
+        && job.record().getRollout().getStatus() != Rollout.Status.RUNNING;
   }
 
   /** Returns whether new slots get another revision than the target's. */

@@ -1,8 +1,9 @@
 package dev.tiller.core.jobs;
 
 import java.util.EnumMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Since when a job's waits have lasted, on the leader's monotonic clock. A decision returns the
  * next value, so discarding it loses nothing. A new leader starts from {@link #NONE}.
@@ -64,7 +65,9 @@ public final class JobTimers {
   }
 
   public JobTimers withProgress(Progress newProgress) {
-    return newProgress.equals(progress) ? this : new JobTimers(startNanos, newProgress, finalSearchCount);
+    return newProgress.equals(progress)
+        ? this
+        : new JobTimers(startNanos, newProgress, finalSearchCount);
   }
 
   /** Returns how often the job's rebalance has searched again after its last move. */

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves one job towards its spec in bounded passes. A pass classifies the slots that changed, gets
- * a {@link JobDecision}, and executes its actions. Choosing workers for empty slots is left to the {@link Placer}.
+ * a {@link JobDecision}, and executes its actions. Choosing workers for empty slots is left to the
+ * {@link Placer}.
  */
 public final class Reconciler {
   private static final int CLASSIFICATION_WORK_PER_PASS = Work.MILLISECOND / 3;
@@ -40,8 +41,6 @@ public final class Reconciler {
 
   /** A job with more slots than this left to change is bulk work. */
   private static final int MAX_SMALL_CHANGE_COUNT = 512;
-
-  
 
   /** A job with one of these waits for another slot, or for a worker's return. */
   private static final long WAITING_FLAGS =
@@ -82,7 +81,6 @@ public final class Reconciler {
   private final FinishedJobs finishedJobs;
   private final BulkWindow bulkWindow;
   private final HeldJobs heldJobs;
-  
 
   public Reconciler(
       ProposedState proposed,
@@ -101,7 +99,6 @@ public final class Reconciler {
     this.workerWatcher = workerWatcher;
     this.finishedJobs = finishedJobs;
     this.bulkWindow = bulkWindow;
-    
   }
 
   /** Takes one pass over the job, and queues it again if that was not enough. */
@@ -152,7 +149,7 @@ public final class Reconciler {
     SlotClassifier classifier = createClassifier(goal, tracked);
     var edit = new JobEdit(proposed, goal, tracked, placements);
     var filler = new VacancyFiller(proposed, queue, goal, tracked, edit);
- Vacancies vacancies =
+    Vacancies vacancies =
         revision == goal.stable().getRevision() && revision != goal.target().getRevision()
             ? Vacancies.ofStable(goal, table)
             : Vacancies.ofTarget(goal, table);
@@ -183,11 +180,19 @@ public final class Reconciler {
     }
     boolean mayStart = goal.active() && !holdJob(goal);
     if (mayStart
-        && SystemVolumes.moveVolumes(proposed, goal, () -> tracked.table.streamIndexes(SlotFlag.LOCAL_VACANCY).limit(JobEdit.MAX_SLOT_COUNT))) {
+        && SystemVolumes.moveVolumes(
+            proposed,
+            goal,
+            () ->
+                tracked
+                    .table
+                    .streamIndexes(SlotFlag.LOCAL_VACANCY)
+                    .limit(JobEdit.MAX_SLOT_COUNT))) {
       queue.markDirty(name);
       return;
     }
-    JobDecision decision = JobDecision.decide(collectFacts(goal, tracked, mayStart), tracked.timers);
+    JobDecision decision =
+        JobDecision.decide(collectFacts(goal, tracked, mayStart), tracked.timers);
     setTimers(tracked, decision.timers());
     JobGoal edited = goal;
     long delayMillis = decision.delayMillis();
@@ -268,7 +273,7 @@ public final class Reconciler {
       finishJob(goal.job(), table.getCount(SlotFlag.ABANDONED) > 0, "");
     } else {
       updateBlockedReason(goal, table);
-      
+
       requestWorkers(goal, tracked);
     }
   }
@@ -375,11 +380,12 @@ public final class Reconciler {
   /** Returns false if the table needs another pass to become current. */
   private boolean refreshTable(JobGoal goal, TrackedJob tracked) {
     SlotClassifier classifier = createClassifier(goal, tracked);
-    boolean isCurrent = AvailabilityBudget.refreshTable(goal, tracked.table, classifier, CLASSIFICATION_WORK_PER_PASS);
+    boolean isCurrent =
+        AvailabilityBudget.refreshTable(
+            goal, tracked.table, classifier, CLASSIFICATION_WORK_PER_PASS);
     proposed.addWork(classifier.getWork());
     return isCurrent;
   }
-
 
   private SlotClassifier createClassifier(JobGoal goal, TrackedJob tracked) {
     Job record = goal.job().record();
@@ -396,7 +402,9 @@ public final class Reconciler {
     if (!Objects.equals(moves, tracked.rebalanceMoves)) {
       tracked.rebalanceMoves = moves;
       tracked.destinations =
-          moves == null ? null : new MoveDestinations(moves, proposed.getState().getLastTaskId(), proposed::addWork);
+          moves == null
+              ? null
+              : new MoveDestinations(moves, proposed.getState().getLastTaskId(), proposed::addWork);
     }
     return SlotClassifier.create(
         proposed.getState(),
@@ -407,8 +415,7 @@ public final class Reconciler {
   }
 
   /** Returns the tasks that an update must not replace in place, or null until they are known. */
-  private @Nullable Moves findUpdateMoves(
-      JobGoal goal, TrackedJob tracked) {
+  private @Nullable Moves findUpdateMoves(JobGoal goal, TrackedJob tracked) {
     // A job has one search for moves, which a second would cancel.
     if (goal.isRebalancing()) {
       return tracked.rebalanceMoves;
@@ -425,7 +432,6 @@ public final class Reconciler {
     tracked.hasMoves = true;
     return placements.findMoves(goal.job(), key);
   }
-
 
   /** While the job has vacancies, the hold or else their placement gives the reason. */
   private void updateBlockedReason(JobGoal goal, SlotTable table) {
@@ -490,8 +496,10 @@ public final class Reconciler {
   }
 
   private JobGoal commitEdit(JobGoal goal, JobEdit edit) {
-    if (edit.commitWrite()) { edit.getWrittenSlots().forEach(slot -> bulkWindow.recordOrder(slot.getTask().getId())); }
- return goal.withJob(getJob(goal.job().name()));
+    if (edit.commitWrite()) {
+      edit.getWrittenSlots().forEach(slot -> bulkWindow.recordOrder(slot.getTask().getId()));
+    }
+    return goal.withJob(getJob(goal.job().name()));
   }
 
   private void writeRecord(String name, Job.Builder record) {

@@ -1,7 +1,5 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.jobs.counted.CountedClassifier;
-import dev.tiller.core.jobs.perworker.PerWorkerClassifier;
 import static dev.tiller.core.jobs.SlotFlag.ABANDONED;
 import static dev.tiller.core.jobs.SlotFlag.AWAITED;
 import static dev.tiller.core.jobs.SlotFlag.BACKING_OFF;
@@ -18,7 +16,6 @@ import static dev.tiller.core.jobs.SlotFlag.MOVING;
 import static dev.tiller.core.jobs.SlotFlag.OBSOLETE;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
 import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.PENDING_CANARY;
 import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
 import static dev.tiller.core.jobs.SlotFlag.RESTORED;
@@ -36,11 +33,14 @@ import static dev.tiller.core.jobs.SlotFlag.UPDATED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_BLOCKED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_DEFERRED;
+import static dev.tiller.core.jobs.SlotFlag.UPDATE_PENDING;
 
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.JobStrategy.Departure;
+import dev.tiller.core.jobs.counted.CountedClassifier;
+import dev.tiller.core.jobs.perworker.PerWorkerClassifier;
 import dev.tiller.core.jobs.rollout.CanaryHealth;
 import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobSpec;
@@ -84,7 +84,7 @@ public abstract class SlotClassifier {
           COMPLETED,
           ABANDONED,
           CANARY_CANDIDATE,
-          PENDING_CANARY,
+          UPDATE_PENDING,
           UPDATE_DEFERRED,
           PRIOR_VACANCY,
           MOVING,
@@ -127,7 +127,8 @@ public abstract class SlotClassifier {
   private long delayMillis;
 
   /** {@code moves} are those of the job's rebalance, if they are known. */
-  static SlotClassifier create(ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
+  static SlotClassifier create(
+      ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
     return goal.strategy().hasSlotPerWorker()
         ? new PerWorkerClassifier(state, goal, nowNanos, wallMillis)
         : new CountedClassifier(state, goal, moves, nowNanos, wallMillis);
@@ -210,7 +211,10 @@ public abstract class SlotClassifier {
     } else if (slot != null) {
       flags |= classifyHealthRestart(slot);
       flags |= isHealthyCanary(slot) ? HEALTHY_CANARY.mask | UPDATE_BEGUN.mask : 0;
-      flags |= slot.hasTask() && goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
+      flags |=
+          slot.hasTask() && goal.precedesLastStop(slot.getTask())
+              ? SURPLUS.mask | OBSOLETE.mask
+              : 0;
     }
     return flags | classifyByIndex(index, slot, extraCount);
   }
@@ -237,14 +241,12 @@ public abstract class SlotClassifier {
             && !isOver(inputs.progressDeadlineMillis() - elapsedMillis));
   }
 
-
-
-
-
   protected boolean mayStayOnWorker(WorkerState worker, JobVersion version) {
     Placement placement = JobSpecs.getEffectivePlacement(version.getSpec());
     // Only constraints can exceed a limit of work.
- return version.getRevision() == inputs.targetRevision() || placement.getConstraintsCount() == 0 ? Fit.matchesPlacement(worker, placement)
+    return (version.getRevision() == inputs.targetRevision()
+            || placement.getConstraintsCount() == 0)
+        ? Fit.matchesPlacement(worker, placement)
         : Work.mayMatchPlacement(charge -> work += charge, worker, placement);
   }
 
@@ -267,12 +269,11 @@ public abstract class SlotClassifier {
         : deletesRecord && !Volumes.hasOnlyVolume(slot);
   }
 
-
   protected long classifyDesiredSlot(int index, @Nullable Slot slot) {
     long flags;
     if (slot == null || !slot.hasTask()) {
       flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot);
-      
+
     } else {
       Task task = slot.getTask();
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -305,11 +306,6 @@ public abstract class SlotClassifier {
         && worker.hasDiskPressure()
         && (isSystemJob || (goal.isPinned(slot, spec) && Volumes.isOnWorker(slot, worker.info())));
   }
-
-
-
-
-
 
   private long classifyStoppingTask(Slot slot, Task task) {
     StopReason reason = task.getStopReason();
@@ -393,7 +389,7 @@ public abstract class SlotClassifier {
       boolean isPending = slot.getLastEnd().getRevision() != inputs.targetRevision();
       return flags
           | UPDATE_BEGUN.mask
-          | PENDING_CANARY.maskIf(inputs.limitedToCanaries() && isPending)
+          | UPDATE_PENDING.maskIf(goal.isHeld() && isPending)
           | classifyRestart(index, slot, goal.target());
     } else if (!goal.isHeld()) {
       return flags | classifyRestart(index, slot, goal.target());

@@ -1,21 +1,22 @@
 package dev.tiller.core.jobs;
 
-import java.util.ArrayList;
-import dev.tiller.core.jobs.rollout.AvailabilityBudget;
-import java.util.function.BooleanSupplier;
-import java.util.Comparator;
 import com.google.common.collect.Comparators;
-import java.util.function.Consumer;
 import dev.tiller.core.decision.EquivalentRevisions;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
-import java.util.List;
-import java.util.Objects;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.decision.Work;
 import dev.tiller.core.state.WorkerState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
 /** The steps of a decision that all types of job share. Each adds actions until it is full. */
 public final class SlotDecisions {
   private final JobFacts facts;
@@ -34,7 +35,9 @@ public final class SlotDecisions {
 
   public void endShutdownDelays() {
     if (table.hasAny(SlotFlag.SIGNAL_DUE.mask)) {
-      forEachSlot(SlotFlag.SIGNAL_DUE, slot -> decision.addSlotAction(slot.getIndex(), new JobAction.EndShutdownDelays(slot)));
+      forEachSlot(
+          SlotFlag.SIGNAL_DUE,
+          slot -> decision.addSlotAction(slot.getIndex(), new JobAction.EndShutdownDelays(slot)));
       // That is the slot's only action, so it postpones what else the slot needs.
       decision.wakeAfter(0);
     }
@@ -72,7 +75,8 @@ public final class SlotDecisions {
       return StopReason.DRAINED;
     }
     JobVersion version = Objects.requireNonNull(goal.job().findRevision(task.getRevision()));
-    return Work.mayMatchPlacement(facts.workMeter(), worker, JobSpecs.getEffectivePlacement(version.getSpec()))
+    return Work.mayMatchPlacement(
+            facts.workMeter(), worker, JobSpecs.getEffectivePlacement(version.getSpec()))
         ? StopReason.REBALANCED
         : StopReason.WORKER_INELIGIBLE;
   }
@@ -83,27 +87,52 @@ public final class SlotDecisions {
    * @param updatesDrainingTasks false if the tasks on draining workers must wait
    */
   public void updateTasks(boolean updatesDrainingTasks) {
-    if (facts.updateMoves() == null || !table.hasAny(SlotClassifier.UPDATE_FLAGS | SlotFlag.OBSOLETE.mask)) {
+    if (facts.updateMoves() == null
+        || !table.hasAny(SlotClassifier.UPDATE_FLAGS | SlotFlag.OBSOLETE.mask)) {
       return;
     }
     forEachSlot(SlotFlag.OBSOLETE, this::updateTask);
     boolean defers = table.getCount(SlotFlag.UPDATED) == 0 && hasUndeferredUpdate();
-    updateSlots(SlotFlag.OUTDATED_UNAVAILABLE, Integer.MAX_VALUE, () -> budget.getRolloutAllowance() > 0, defers, updatesDrainingTasks);
-    forEachSlot(SlotFlag.EXTRA_OUTDATED, Integer.MAX_VALUE, budget::allowsExtraUpdate, this::updateTask);
-    updateSlots(SlotFlag.OUTDATED, budget.getIndexLimit(SlotFlag.OUTDATED), budget::allowsUpdate, defers, updatesDrainingTasks);
+    updateSlots(
+        SlotFlag.OUTDATED_UNAVAILABLE,
+        Integer.MAX_VALUE,
+        () -> budget.getRolloutAllowance() > 0,
+        defers,
+        updatesDrainingTasks);
+    forEachSlot(
+        SlotFlag.EXTRA_OUTDATED, Integer.MAX_VALUE, budget::allowsExtraUpdate, this::updateTask);
+    updateSlots(
+        SlotFlag.OUTDATED,
+        budget.getIndexLimit(SlotFlag.OUTDATED),
+        budget::allowsUpdate,
+        defers,
+        updatesDrainingTasks);
   }
 
-  /** A draining worker refills no stopped slot, so its tasks come last, and are replaced only in place. */
-  private void updateSlots(SlotFlag flag, int indexLimit, BooleanSupplier isAllowed, boolean defers, boolean updatesDrainingTasks) {
+  /**
+   * A draining worker refills no stopped slot, so its tasks come last, and are replaced only in
+   * place.
+   */
+  private void updateSlots(
+      SlotFlag flag,
+      int indexLimit,
+      BooleanSupplier isAllowed,
+      boolean defers,
+      boolean updatesDrainingTasks) {
     List<Slot> drainingSlots = new ArrayList<>();
-    forEachSlot(flag, indexLimit, isAllowed, slot -> {
-      boolean isRestored = table.hasFlag(slot.getIndex(), SlotFlag.RESTORED);
-      if (!table.hasFlag(slot.getIndex(), SlotFlag.UPDATE_DEFERRED) || (isRestored && !defers)) {
-        updateTask(slot);
-      } else if (!defers && updatesDrainingTasks) {
-        drainingSlots.add(slot);
-      }
-    });
+    forEachSlot(
+        flag,
+        indexLimit,
+        isAllowed,
+        slot -> {
+          boolean isRestored = table.hasFlag(slot.getIndex(), SlotFlag.RESTORED);
+          if (!table.hasFlag(slot.getIndex(), SlotFlag.UPDATE_DEFERRED)
+              || (isRestored && !defers)) {
+            updateTask(slot);
+          } else if (!defers && updatesDrainingTasks) {
+            drainingSlots.add(slot);
+          }
+        });
     int count = 0;
     for (; count < drainingSlots.size() && isAllowed.getAsBoolean(); count++) {
       recordUpdate(drainingSlots.get(count));
@@ -136,7 +165,8 @@ public final class SlotDecisions {
    */
   public void restartUnhealthyTasks() {
     int dueCount = table.getCount(SlotFlag.RESTART_DUE);
-    int limit = dueCount == 0 ? 0 : Math.min(dueCount, budget.countAllowedRestarts(facts.workMeter()));
+    int limit =
+        dueCount == 0 ? 0 : Math.min(dueCount, budget.countAllowedRestarts(facts.workMeter()));
     if (limit == 0) {
       return;
     }
@@ -146,17 +176,26 @@ public final class SlotDecisions {
             .streamIndexes(SlotFlag.RESTART_DUE)
             .filter(index -> !decision.hasSlotAction(index))
             .mapToObj(facts::getSlot)
-            .collect(Comparators.least(limit, Comparator.comparingLong(slot -> slot.getTask().getId())));
+            .collect(
+                Comparators.least(limit, Comparator.comparingLong(slot -> slot.getTask().getId())));
     for (int position = 0; position < slots.size() && !decision.isFull(); position++) {
-      stopTask(slots.get(position).toBuilder().setUnhealthyStopAtMs(facts.wallMillis()).build(), StopReason.UNHEALTHY);
+      stopTask(
+          slots.get(position).toBuilder().setUnhealthyStopAtMs(facts.wallMillis()).build(),
+          StopReason.UNHEALTHY);
     }
   }
 
-  /** Starts the tasks that need no search for a worker, and returns whether it tries any vacancy. */
+  /**
+   * Starts the tasks that need no search for a worker, and returns whether it tries any vacancy.
+   */
   public boolean startLocalTasks() {
-    forEachSlot(SlotFlag.REPLACEABLE, slot -> decision.addSlotAction(slot.getIndex(), new JobAction.AddSuccessor(slot)));
-    // The rollout releases the surplus among the pending canaries first.
-    boolean skipsPending = table.hasAny(SlotFlag.PENDING_CANARY.mask) && AvailabilityBudget.countMissingCanaries(goal, table) < 0;
+    forEachSlot(
+        SlotFlag.REPLACEABLE,
+        slot -> decision.addSlotAction(slot.getIndex(), new JobAction.AddSuccessor(slot)));
+    // The rollout first releases the pending slots that it may not keep.
+    boolean skipsPending =
+        table.hasAny(SlotFlag.UPDATE_PENDING.mask)
+            && AvailabilityBudget.countMissingCanaries(goal, table) < 0;
     int earlierCount = decision.getSlotActionCount();
     for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0);
         index >= 0 && !decision.isFull() && !skipsPending;
@@ -165,7 +204,8 @@ public final class SlotDecisions {
     }
     boolean triesVacancy = decision.getSlotActionCount() > earlierCount;
     if (triesVacancy && goal.isLimitedToCanaries()) {
-      // A stable task that has just started may become a canary, and may fail before its first report.
+      // A stable task that has just started may become a canary, and may fail before its first
+      // report.
       decision.wakeAfter(0);
     }
     return triesVacancy;
@@ -186,8 +226,11 @@ public final class SlotDecisions {
     forEachSlot(flag, Integer.MAX_VALUE, () -> true, action);
   }
 
-  /** Visits the slots with {@code flag} and no action, lowest first, while {@code condition} holds. */
-  public void forEachSlot(SlotFlag flag, int indexLimit, BooleanSupplier condition, Consumer<Slot> action) {
+  /**
+   * Visits the slots with {@code flag} and no action, lowest first, while {@code condition} holds.
+   */
+  public void forEachSlot(
+      SlotFlag flag, int indexLimit, BooleanSupplier condition, Consumer<Slot> action) {
     for (int index = table.findNext(flag, 0);
         index >= 0 && index < indexLimit && !decision.isFull() && condition.getAsBoolean();
         index = table.findNext(flag, index + 1)) {

@@ -40,8 +40,8 @@ public enum SlotFlag {
   ABANDONED,
   /** It is empty and outside the canaries, but may become one. See {@link Vacancies}. */
   CANARY_CANDIDATE,
-  /** It is empty, and desires an unpromoted revision that it has not run yet. */
-  PENDING_CANARY,
+  /** It is empty, and desires an unpromoted or failed revision that it has not run yet. */
+  UPDATE_PENDING,
   /** It counts towards a promotion by a user. See {@link CanaryHealth}. */
   HEALTHY_CANARY,
   /** It failed with the target revision, perhaps because of its worker, and runs the stable one. */

@@ -10,9 +10,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job's slots, indexed by their {@link SlotFlag}s. It holds only facts, so discarding it loses nothing. It finds the slots that
- * changed by comparing states, so it also follows decisions that were rolled back or dropped. Only
- * a change of a worker must be announced, with {@link #invalidateSlot}.
+ * One job's slots, indexed by their {@link SlotFlag}s. It holds only facts, so discarding it loses
+ * nothing. It finds the slots that changed by comparing states, so it also follows decisions that
+ * were rolled back or dropped. Only a change of a worker must be announced, with {@link
+ * #invalidateSlot}.
  */
 public final class SlotTable {
   /** Up to this length, a scan of the flags costs less than a bit set for each flag. */

@@ -3,6 +3,7 @@ package dev.tiller.core.jobs;
 import dev.tiller.core.jobs.counted.MoveDestinations;
 import dev.tiller.core.placement.search.Moves;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What the leader remembers of a job between passes: facts that it can compute again, and timers.
  */

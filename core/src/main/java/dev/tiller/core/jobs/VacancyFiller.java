@@ -1,23 +1,24 @@
 package dev.tiller.core.jobs;
 
 import com.google.common.base.Suppliers;
-import java.util.ArrayDeque;
-import dev.tiller.core.jobs.rollout.AvailabilityBudget;
-import java.util.function.BooleanSupplier;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.Deque;
 import com.google.common.collect.HashMultiset;
-import dev.tiller.core.controller.queue.JobQueue;
-import dev.tiller.core.model.JobVersion;
-import java.util.List;
 import com.google.common.collect.Multiset;
-import java.util.Objects;
+import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.jobs.counted.SlotReservations;
-import java.util.function.Supplier;
+import dev.tiller.core.jobs.rollout.AvailabilityBudget;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.placement.WorkerRequest;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
 /** Starts a job's vacancies on their own workers, or on those that the placer offers. */
 final class VacancyFiller {
   private final ProposedState proposed;
@@ -30,14 +31,16 @@ final class VacancyFiller {
   /** How many more slots may start an unpromoted revision, other than their newest task's. */
   private int missingCanaryCount;
 
-  VacancyFiller(ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
+  VacancyFiller(
+      ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
     this.proposed = proposed;
     this.queue = queue;
     this.goal = goal;
     this.tracked = tracked;
     this.table = tracked.table;
     this.edit = edit;
-    this.missingCanaryCount = table.isCurrent() ? AvailabilityBudget.countMissingCanaries(goal, table) : -1;
+    this.missingCanaryCount =
+        table.isCurrent() ? AvailabilityBudget.countMissingCanaries(goal, table) : -1;
   }
 
   /** Gives the stopping task of {@code slot} a successor, if that fits its worker. */
@@ -132,7 +135,8 @@ final class VacancyFiller {
   private Deque<Integer> listDestinations() {
     return tracked.destinations == null
         ? new ArrayDeque<>()
-        : tracked.destinations.listWorkers(proposed.getState(), goal, table.getCount(SlotFlag.MOVING));
+        : tracked.destinations.listWorkers(
+            proposed.getState(), goal, table.getCount(SlotFlag.MOVING));
   }
 
   /** Removes the workers that it tries from {@code workerIds}. */
@@ -195,7 +199,7 @@ final class VacancyFiller {
   private boolean mayStart(int index, JobVersion version) {
     return isCandidate(index, version)
         ? missingCanaryCount > 0
-        : missingCanaryCount >= 0 || !table.hasFlag(index, SlotFlag.PENDING_CANARY);
+        : missingCanaryCount >= 0 || !table.hasFlag(index, SlotFlag.UPDATE_PENDING);
   }
 
   private boolean isCandidate(int index, JobVersion version) {

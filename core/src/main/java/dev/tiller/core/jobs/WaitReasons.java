@@ -64,7 +64,7 @@ public final class WaitReasons {
     // No count of unavailable slots depends on the time.
     var classifier = SlotClassifier.create(state, goal, null, 0, 0);
     var table = new SlotTable();
- AvailabilityBudget.refreshTable(goal, table, classifier, Long.MAX_VALUE);
- return new AvailabilityBudget(goal, table);
+    AvailabilityBudget.refreshTable(goal, table, classifier, Long.MAX_VALUE);
+    return new AvailabilityBudget(goal, table);
   }
 }

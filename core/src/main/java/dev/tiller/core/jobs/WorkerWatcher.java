@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.model.Entry;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.decision.ProposedState;

@@ -13,7 +13,6 @@ import dev.tiller.core.model.StopReason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Jobs that run two versions for long, on workers with too little capacity for both. Each scenario
@@ -60,7 +59,6 @@ class HeldRolloutTest {
     }
 
     @Test
-    
     void jobKeepsNoMoreTasksThanItsCount() {
       runFor(10 * DEADLINE_MILLIS);
 

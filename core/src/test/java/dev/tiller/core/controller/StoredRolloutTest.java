@@ -71,6 +71,18 @@ class StoredRolloutTest {
   }
 
   @Test
+  void failureOfAPromotedRolloutReturnsAVacatedSlotToTheStableVersion() {
+    job.setDatacenter("dc2");
+    job.runRelease("v2");
+    assertThat(job.listCommands()).containsExactly("v1", "v1");
+
+    fixture.advanceBy(DEADLINE_MILLIS);
+
+    assertThat(job.getStatus()).isEqualTo(FAILED);
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  @Test
   void slotThatASupersededRolloutVacatedStartsTheStableVersion() {
     vacateSlots(1);
 

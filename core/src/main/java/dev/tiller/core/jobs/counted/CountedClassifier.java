@@ -1,39 +1,45 @@
 package dev.tiller.core.jobs.counted;
 
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.jobs.JobGoal;
-import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.placement.search.Moves;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.model.Slot;
-import dev.tiller.core.jobs.SlotClassifier;
-import dev.tiller.core.jobs.SlotFlag;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Task;
-import dev.tiller.core.state.WorkerState;
-import static dev.tiller.core.jobs.SlotFlag.REGULAR;
-import static dev.tiller.core.jobs.SlotFlag.UNAVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
-import static dev.tiller.core.jobs.SlotFlag.UPDATED;
-import static dev.tiller.core.jobs.SlotFlag.SILENT;
-import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
 import static dev.tiller.core.jobs.SlotFlag.EXTRA_AVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.EXTRA_UPDATED;
 import static dev.tiller.core.jobs.SlotFlag.EXTRA_OUTDATED;
 import static dev.tiller.core.jobs.SlotFlag.EXTRA_SILENT;
 import static dev.tiller.core.jobs.SlotFlag.EXTRA_UNMARKED;
+import static dev.tiller.core.jobs.SlotFlag.EXTRA_UPDATED;
+import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
+import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.PRIOR_VACANCY;
+import static dev.tiller.core.jobs.SlotFlag.REGULAR;
+import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
+import static dev.tiller.core.jobs.SlotFlag.SILENT;
 import static dev.tiller.core.jobs.SlotFlag.SURPLUS;
 import static dev.tiller.core.jobs.SlotFlag.SURPLUS_AVAILABLE;
 import static dev.tiller.core.jobs.SlotFlag.SURPLUS_EXTRA;
-import static dev.tiller.core.jobs.SlotFlag.OUTDATED_UNAVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.OUTDATED;
-import static dev.tiller.core.jobs.SlotFlag.REPLACEABLE;
-import static dev.tiller.core.jobs.SlotFlag.VOLUME_MISSING;
 import static dev.tiller.core.jobs.SlotFlag.TARGET_VACANCY;
-/** The slots below {@code count} are regular, the next ones of a service are extra, and the rest are surplus. */
+import static dev.tiller.core.jobs.SlotFlag.UNAVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.UPDATED;
+import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
+import static dev.tiller.core.jobs.SlotFlag.VOLUME_MISSING;
+
+import dev.tiller.core.jobs.JobGoal;
+import dev.tiller.core.jobs.SlotClassifier;
+import dev.tiller.core.jobs.SlotFlag;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.placement.search.Moves;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots below {@code count} are regular, the next ones of a service are extra, and the rest are
+ * surplus.
+ */
 public final class CountedClassifier extends SlotClassifier {
-  public CountedClassifier(ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
+  public CountedClassifier(
+      ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
     super(state, goal, moves, nowNanos, wallMillis);
   }
 
@@ -76,8 +82,11 @@ public final class CountedClassifier extends SlotClassifier {
   }
 
   private boolean wasEmptyBeforeRollout(int index, @Nullable Slot slot) {
-    if (!job.record().getRollout().getStableBlocked()) { return false; }
-JobVersion stable = job.findVersion(job.record().getStableVersion()); JobVersion first = job.findVersion(inputs.rolloutVersion());
+    if (!job.record().getRollout().getStableBlocked()) {
+      return false;
+    }
+    JobVersion stable = job.findVersion(job.record().getStableVersion());
+    JobVersion first = job.findVersion(inputs.rolloutVersion());
     return stable != null
         && first != null
         && goal.strategy().movesTasks()

@@ -1,24 +1,27 @@
 package dev.tiller.core.jobs.counted;
 
-import dev.tiller.core.jobs.rollout.AvailabilityBudget;
-import dev.tiller.core.planner.Fit;
-import java.util.stream.IntStream;
 import dev.tiller.core.jobs.JobAction;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.jobs.JobGoal;
-import dev.tiller.core.state.JobState;
-import dev.tiller.core.model.JobVersion;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.jobs.rollout.Rollouts;
+import dev.tiller.core.jobs.JobTimers.Timer;
 import dev.tiller.core.jobs.SlotDecisions;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
+import dev.tiller.core.jobs.rollout.AvailabilityBudget;
+import dev.tiller.core.jobs.rollout.Rollouts;
 import dev.tiller.core.jobs.rollout.StableCapacity;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.jobs.JobTimers.Timer;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.JobState;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Decides for a service or a batch job, whose slots are those below its {@code count} and its extra ones. */
+/**
+ * Decides for a service or a batch job, whose slots are those below its {@code count} and its extra
+ * ones.
+ */
 public final class CountedDecider implements Rollouts.Rules {
   /** By this time a vacancy has a worker, or its job is blocked. */
   private static final int PLANNING_MILLIS = 100;
@@ -47,7 +50,8 @@ public final class CountedDecider implements Rollouts.Rules {
     if (facts.mayStop()) {
       slots.stopUnwantedTasks();
       // A scale-down frees its capacity before an update needs it.
-      stopAvailableSurplus(SlotFlag.SURPLUS_AVAILABLE, budget.countSlotsKeptByScaleDown(), Timer.SCALE_DOWN, true);
+      stopAvailableSurplus(
+          SlotFlag.SURPLUS_AVAILABLE, budget.countSlotsKeptByScaleDown(), Timer.SCALE_DOWN, true);
     }
     if (facts.mayReplace()) {
       moveTasks();
@@ -61,9 +65,15 @@ public final class CountedDecider implements Rollouts.Rules {
     if (facts.mayStop()) {
       // Extra slots end last, because each stop above may need one. While a slot finds no worker
       // they last only for the progress deadline, because they may hold the only capacity.
-      stopAvailableSurplus(SlotFlag.SURPLUS_EXTRA, budget.countMissingSlots(), Timer.EXTRA_SLOTS, table.countVacancies() > 0);
+      stopAvailableSurplus(
+          SlotFlag.SURPLUS_EXTRA,
+          budget.countMissingSlots(),
+          Timer.EXTRA_SLOTS,
+          table.countVacancies() > 0);
     }
-    slots.forEachSlot(SlotFlag.EXTRA_UNMARKED, slot -> decision.addSlotAction(slot.getIndex(), new JobAction.MarkExtraTask(slot)));
+    slots.forEachSlot(
+        SlotFlag.EXTRA_UNMARKED,
+        slot -> decision.addSlotAction(slot.getIndex(), new JobAction.MarkExtraTask(slot)));
   }
 
   /** Stops the highest, and keeps {@code keptCount}: if {@code limited}, until the deadline. */
@@ -85,7 +95,11 @@ public final class CountedDecider implements Rollouts.Rules {
   /** Stops the available tasks that must leave their workers, within the budget. */
   private void moveTasks() {
     if (table.hasAny(SlotFlag.DRAINING.mask)) {
-      slots.forEachSlot(SlotFlag.DRAINING, budget.getIndexLimit(SlotFlag.DRAINING), budget::allowsMove, slots::evictTask);
+      slots.forEachSlot(
+          SlotFlag.DRAINING,
+          budget.getIndexLimit(SlotFlag.DRAINING),
+          budget::allowsMove,
+          slots::evictTask);
     }
     if (budget.allowsMove()) {
       decision.stopTimer(Timer.MISPLACEMENT);
@@ -94,7 +108,11 @@ public final class CountedDecider implements Rollouts.Rules {
     boolean isMisplaced = table.hasAny(SlotFlag.MISPLACED.mask);
     boolean isOverdue = decision.isOverdue(Timer.MISPLACEMENT, isMisplaced);
     if (isMisplaced) {
-      slots.forEachSlot(SlotFlag.MISPLACED, budget.getIndexLimit(SlotFlag.MISPLACED), () -> isOverdue || budget.allowsMove(), slots::evictTask);
+      slots.forEachSlot(
+          SlotFlag.MISPLACED,
+          budget.getIndexLimit(SlotFlag.MISPLACED),
+          () -> isOverdue || budget.allowsMove(),
+          slots::evictTask);
     }
   }
 
@@ -108,12 +126,15 @@ public final class CountedDecider implements Rollouts.Rules {
       return true;
     }
     JobVersion stable = goal.job().findVersion(goal.job().record().getStableVersion());
-    if (stable == null || awaitedCount != table.getCount(SlotFlag.PRIOR_VACANCY) || !goal.isBlocked()) {
+    if (stable == null
+        || awaitedCount != table.getCount(SlotFlag.PRIOR_VACANCY)
+        || !goal.isBlocked()) {
       return false;
     }
     // Counting the slots that the stable version would fill is too expensive for every pass.
     return isOverdue
-        ? StableCapacity.countFillableSlots(facts, stable.getSpec()) <= Rollouts.countUpdatedSlots(table)
+        ? StableCapacity.countFillableSlots(facts, stable.getSpec())
+            <= Rollouts.countUpdatedSlots(table)
         : Fit.coversRequirements(stable.getSpec(), goal.getSpec());
   }
 
@@ -136,7 +157,9 @@ public final class CountedDecider implements Rollouts.Rules {
    */
   private static boolean awaitsExtraSlots(JobState job, SlotTable table) {
     int firstIndex = job.getSpec().getCount();
-    return table.getExtraCount() > 0 && table.getExtraCount() <= table.getCount(SlotFlag.STOP_DELAYED) && table.getCount(SlotFlag.UNAVAILABLE) == 0
+    return table.getExtraCount() > 0
+        && table.getExtraCount() <= table.getCount(SlotFlag.STOP_DELAYED)
+        && table.getCount(SlotFlag.UNAVAILABLE) == 0
         && IntStream.range(firstIndex, firstIndex + table.getExtraCount())
             .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED));
   }
@@ -144,7 +167,9 @@ public final class CountedDecider implements Rollouts.Rules {
   /** Such a task shows that the version works, and is stopped after a deadline of its own. */
   private static boolean mayExtraTaskHoldCapacity(JobState job, SlotTable table) {
     long revision = job.getCurrentVersion().getRevision();
-    return table.getCount(SlotFlag.TARGET_VACANCY) > 0 && table.getCount(SlotFlag.SURPLUS_EXTRA) > 0 && table
+    return table.getCount(SlotFlag.TARGET_VACANCY) > 0
+        && table.getCount(SlotFlag.SURPLUS_EXTRA) > 0
+        && table
             .streamIndexes(SlotFlag.SURPLUS_EXTRA)
             .mapToObj(job.slots()::get)
             .anyMatch(slot -> slot != null && slot.getTask().getRevision() == revision);

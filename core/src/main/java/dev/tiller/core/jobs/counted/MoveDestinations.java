@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs.counted;
 
-import java.util.function.LongConsumer;
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.search.Moves;
@@ -14,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /** The workers to which a rebalance has yet to move tasks. */
 public final class MoveDestinations {
@@ -25,11 +25,11 @@ public final class MoveDestinations {
 
   private final Int2IntMap plannedCounts = new Int2IntLinkedOpenHashMap();
   private final long precedingTaskId;
- private final LongConsumer workMeter;
+  private final LongConsumer workMeter;
 
   /** A task counts as moved if its id is above {@code precedingTaskId}. */
   public MoveDestinations(Moves moves, long precedingTaskId, LongConsumer workMeter) {
- this.workMeter = workMeter;
+    this.workMeter = workMeter;
     moves
         .workerIds()
         .forEach(workerId -> plannedCounts.mergeInt((int) workerId, 1, Math::addExact));
@@ -48,14 +48,13 @@ public final class MoveDestinations {
     return workerIds;
   }
 
-  private int visitPlaceableMoves(
-      ClusterState state, JobGoal goal, int limit, IntConsumer action) {
+  private int visitPlaceableMoves(ClusterState state, JobGoal goal, int limit, IntConsumer action) {
     int placeableCount = 0;
     int fullCount = 0;
     for (IntIterator workerIds = plannedCounts.keySet().iterator(); workerIds.hasNext(); ) {
       int workerId = workerIds.nextInt();
       WorkerState worker = state.findWorker(workerId);
-      int remainingCount = worker == null ? 0 : countRemainingMoves(state, goal, worker);
+      int remainingCount = worker == null ? 0 : countRemainingMoves(goal, worker);
       int count =
           worker != null && remainingCount > 0 && Fit.isPlaceable(worker)
               ? Math.min(remainingCount, SlotReservations.countFits(worker, goal.getSpec()))
@@ -81,8 +80,7 @@ public final class MoveDestinations {
    */
   boolean admitsExtraTask(ClusterState state, JobGoal goal, WorkerState worker, int moveCount) {
     return !containsWorker(worker.id())
-        || SlotReservations.countFits(worker, goal.getSpec())
-            > countRemainingMoves(state, goal, worker)
+        || SlotReservations.countFits(worker, goal.getSpec()) > countRemainingMoves(goal, worker)
         || SlotReservations.countFits(worker, goal.getSpec()) > moveCount
         || countPlaceableMoves(state, goal, moveCount + 1) > moveCount;
   }
@@ -105,7 +103,7 @@ public final class MoveDestinations {
         .anyMatch(worker -> worker != null && worker.status() == Worker.Status.DISCONNECTED);
   }
 
-  private int countRemainingMoves(ClusterState state, JobGoal goal, WorkerState worker) {
+  private int countRemainingMoves(JobGoal goal, WorkerState worker) {
     workMeter.accept(1 + worker.getSlotCount() / 4);
     int remainingCount = plannedCounts.get(worker.id());
     for (AssignedSlot assigned : worker.slots()) {

@@ -1,30 +1,32 @@
 package dev.tiller.core.jobs.perworker;
 
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.planner.Fit;
-import dev.tiller.core.jobs.JobGoal;
-import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobVersion;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.model.Slot;
-import dev.tiller.core.jobs.SlotClassifier;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Task;
-import dev.tiller.core.decision.Work;
-import dev.tiller.core.model.Worker;
-import dev.tiller.core.state.WorkerState;
-import static dev.tiller.core.jobs.SlotFlag.REGULAR;
-import static dev.tiller.core.jobs.SlotFlag.UNAVAILABLE;
-import static dev.tiller.core.jobs.SlotFlag.STARTING;
-import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
 import static dev.tiller.core.jobs.SlotFlag.AWAITED;
-import static dev.tiller.core.jobs.SlotFlag.RETAINED;
-import static dev.tiller.core.jobs.SlotFlag.UNPLACEABLE;
-import static dev.tiller.core.jobs.SlotFlag.FAILED_ON_NEW_WORKER;
-import static dev.tiller.core.jobs.SlotFlag.SURPLUS;
 import static dev.tiller.core.jobs.SlotFlag.EVICTED;
+import static dev.tiller.core.jobs.SlotFlag.FAILED_ON_NEW_WORKER;
 import static dev.tiller.core.jobs.SlotFlag.FAILING;
 import static dev.tiller.core.jobs.SlotFlag.FAILING_EXEMPT;
+import static dev.tiller.core.jobs.SlotFlag.REGULAR;
+import static dev.tiller.core.jobs.SlotFlag.RETAINED;
+import static dev.tiller.core.jobs.SlotFlag.STARTING;
+import static dev.tiller.core.jobs.SlotFlag.SURPLUS;
+import static dev.tiller.core.jobs.SlotFlag.UNAVAILABLE;
+import static dev.tiller.core.jobs.SlotFlag.UNPLACEABLE;
+import static dev.tiller.core.jobs.SlotFlag.UPDATE_BEGUN;
+
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.JobGoal;
+import dev.tiller.core.jobs.SlotClassifier;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
+
 /** A slot is regular if the target version matches the worker whose id is its index. */
 public final class PerWorkerClassifier extends SlotClassifier {
   public PerWorkerClassifier(ClusterState state, JobGoal goal, long nowNanos, long wallMillis) {

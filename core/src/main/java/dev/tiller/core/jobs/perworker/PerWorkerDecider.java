@@ -1,20 +1,21 @@
 package dev.tiller.core.jobs.perworker;
 
-import dev.tiller.core.jobs.rollout.AvailabilityBudget;
-import dev.tiller.core.placement.FaultyWorkers;
-import dev.tiller.core.planner.Fit;
 import dev.tiller.core.jobs.JobAction;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.jobs.JobGoal;
-import dev.tiller.core.model.JobWrite;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.jobs.rollout.Rollouts;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.jobs.SlotDecisions;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
+import dev.tiller.core.jobs.rollout.AvailabilityBudget;
+import dev.tiller.core.jobs.rollout.Rollouts;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.placement.FaultyWorkers;
+import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
+
 /** Decides for a system job, whose slots' indexes are the ids of their workers. */
 public final class PerWorkerDecider implements Rollouts.Rules {
   private final JobFacts facts;
@@ -78,7 +79,10 @@ public final class PerWorkerDecider implements Rollouts.Rules {
     if (index >= 0) {
       return Rollouts.createFailure(facts.getSlot(index));
     }
-    return exemptIndex >= 0 && goal.isLimitedToCanaries() && !isPromotionDue && mayRestoreSlot(facts.getSlot(exemptIndex))
+    return exemptIndex >= 0
+            && goal.isLimitedToCanaries()
+            && !isPromotionDue
+            && mayRestoreSlot(facts.getSlot(exemptIndex))
         ? restoreSlot(facts.getSlot(exemptIndex))
         : null;
   }
@@ -92,7 +96,8 @@ public final class PerWorkerDecider implements Rollouts.Rules {
     WorkerState worker = facts.state().findWorker(slot.getIndex());
     // The failing slot is one of the awaited.
     boolean awaitsSecondWorker =
-        table.getCount(SlotFlag.FAILING) + countSkippedSlots(table) == 1 && table.getCount(SlotFlag.AWAITED) > 1;
+        table.getCount(SlotFlag.FAILING) + countSkippedSlots(table) == 1
+            && table.getCount(SlotFlag.AWAITED) > 1;
     return worker != null
         && !goal.strategy().isExempt(goal.job(), slot)
         && (table.hasAny(SlotFlag.UPDATED.mask) || Fit.isFaulty(worker) || awaitsSecondWorker)
@@ -105,7 +110,9 @@ public final class PerWorkerDecider implements Rollouts.Rules {
    */
   private JobAction.RolloutAction exemptSlot(Slot slot) {
     boolean isUnproven = !table.hasAny(SlotFlag.UPDATED.mask) || goal.isLimitedToCanaries();
-    return isUnproven && mayRestoreSlot(slot) ? restoreSlot(slot) : writeSlot(slot.toBuilder().clearInterruptedVersion());
+    return isUnproven && mayRestoreSlot(slot)
+        ? restoreSlot(slot)
+        : writeSlot(slot.toBuilder().clearInterruptedVersion());
   }
 
   private boolean mayRestoreSlot(Slot slot) {
@@ -125,7 +132,8 @@ public final class PerWorkerDecider implements Rollouts.Rules {
   }
 
   private JobAction.RolloutAction writeSlot(Slot.Builder slot) {
-    return new JobAction.WriteRecords(JobWrite.newBuilder().setName(goal.job().name()).addPutSlots(slot).build());
+    return new JobAction.WriteRecords(
+        JobWrite.newBuilder().setName(goal.job().name()).addPutSlots(slot).build());
   }
 
   /** Returns whether the workers of all remaining slots take no task, whatever its version. */
@@ -133,7 +141,8 @@ public final class PerWorkerDecider implements Rollouts.Rules {
   public boolean isDeadlineSuspended() {
     return (table.hasAny(SlotFlag.REGULAR.mask) || Rollouts.hasOnlyUnplaceableSlots(table))
         && !table.hasAny(SlotFlag.RESTORED.mask)
-        && table.getCount(SlotFlag.UPDATE_DEFERRED) + table.getCount(SlotFlag.UPDATE_BLOCKED) == table.getCount(SlotFlag.REGULAR);
+        && table.getCount(SlotFlag.UPDATE_DEFERRED) + table.getCount(SlotFlag.UPDATE_BLOCKED)
+            == table.getCount(SlotFlag.REGULAR);
   }
 
   /** Returns how many failing workers a system job's rollout may pass. */

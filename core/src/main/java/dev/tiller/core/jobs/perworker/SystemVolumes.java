@@ -30,7 +30,6 @@ public final class SystemVolumes {
     this.jobName = jobName;
   }
 
-
   /**
    * Moves some misplaced volumes into or out of the slots of {@code vacantIndexes}, and returns
    * whether there was one. Only after a result of false may those slots start a task.

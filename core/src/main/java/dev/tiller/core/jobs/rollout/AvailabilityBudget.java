@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs.rollout;
 
-import java.util.function.LongConsumer;
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.jobs.SlotClassifier;
 import dev.tiller.core.jobs.SlotFlag;
@@ -13,6 +12,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,7 @@ public final class AvailabilityBudget {
   private int updatedCount;
 
   /** {@code table} must be current. */
- public AvailabilityBudget(JobGoal goal, SlotTable table) {
+  public AvailabilityBudget(JobGoal goal, SlotTable table) {
     this.goal = goal;
     this.spec = goal.getSpec();
     this.table = table;
@@ -45,7 +45,8 @@ public final class AvailabilityBudget {
    * Makes {@code table} current, with the extra slots that the job needs now. Returns false if the
    * classifier's work reached {@code workLimit} first.
    */
-  public static boolean refreshTable(JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
+  public static boolean refreshTable(
+      JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
     if (!table.refreshSlots(classifier, workLimit)) {
       return false;
     }

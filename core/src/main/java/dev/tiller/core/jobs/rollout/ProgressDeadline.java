@@ -1,23 +1,23 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.state.FeatureLevels;
-import dev.tiller.core.model.Job;
 import dev.tiller.core.jobs.JobAction;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobFacts;
-import dev.tiller.core.state.JobState;
-import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.model.JobWrite;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.model.Rollout;
-import dev.tiller.core.model.Slot;
+import dev.tiller.core.jobs.JobTimers.Progress;
+import dev.tiller.core.jobs.JobTimers.Timer;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.UpdatePolicy;
-import dev.tiller.core.jobs.JobTimers.Timer;
-import dev.tiller.core.jobs.JobTimers.Progress;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.JobState;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how long a running rollout has made no progress. */
 final class ProgressDeadline {
@@ -39,7 +39,9 @@ final class ProgressDeadline {
     this.progress = decision.getTimers().getProgress();
   }
 
-  /** Returns whether the deadline has passed. While {@code isSuspended} is true, it does not run. */
+  /**
+   * Returns whether the deadline has passed. While {@code isSuspended} is true, it does not run.
+   */
   boolean checkDeadline(boolean isSuspended) {
     recordProgress();
     long remainingMillis = Long.MAX_VALUE;
@@ -52,7 +54,8 @@ final class ProgressDeadline {
       long periodMillis = Math.max(1, Math.ceilDiv(limitMillis, CHECKPOINT_COUNT));
       remainingMillis = limitMillis - stalledMillis;
       checkpointMillis = stalledMillis - stalledMillis % periodMillis;
-      decision.wakeAfter(Math.clamp(remainingMillis, 0, checkpointMillis + periodMillis - stalledMillis));
+      decision.wakeAfter(
+          Math.clamp(remainingMillis, 0, checkpointMillis + periodMillis - stalledMillis));
     }
     decision.setTimers(decision.getTimers().withProgress(progress));
     return remainingMillis <= 0;
@@ -60,22 +63,29 @@ final class ProgressDeadline {
 
   /** Call it after {@link #checkDeadline}. Returns null if the stored progress is up to date. */
   JobAction.@Nullable RolloutAction createCheckpoint() {
-    if (checkpointMillis == job.record().getRollout().getLastProgress().getStalledMs() || !FeatureLevels.hasLevel4(facts.state())) {
+    if (checkpointMillis == job.record().getRollout().getLastProgress().getStalledMs()
+        || !FeatureLevels.hasLevel4(facts.state())) {
       return null;
     }
     Job.Builder record = job.record().toBuilder();
     Rollout.Builder rollout = record.getRolloutBuilder().clearLastProgress();
     if (checkpointMillis > 0) {
-      rollout.getLastProgressBuilder().setUpdatedCount(progress.updatedCount()).setTaskId(progress.taskId()).setStalledMs(checkpointMillis);
+      rollout
+          .getLastProgressBuilder()
+          .setUpdatedCount(progress.updatedCount())
+          .setTaskId(progress.taskId())
+          .setStalledMs(checkpointMillis);
     }
-    return new JobAction.WriteRecords(JobWrite.newBuilder().setName(job.name()).setJob(record).setRecordUnreported(true).build());
+    return new JobAction.WriteRecords(
+        JobWrite.newBuilder().setName(job.name()).setJob(record).setRecordUnreported(true).build());
   }
 
   private void recordProgress() {
     Rollout rollout = job.record().getRollout();
     if (progress.version() != rollout.getVersion()) {
       Rollout.Progress stored = rollout.getLastProgress();
-      progress = new Progress(rollout.getVersion(), stored.getUpdatedCount(), stored.getTaskId(), false);
+      progress =
+          new Progress(rollout.getVersion(), stored.getUpdatedCount(), stored.getTaskId(), false);
       decision.startTimer(Timer.ROLLOUT, stored.getStalledMs());
       // The empty slots may fit with this version.
       decision.stopTimer(Timer.EXTRA_SLOTS);
@@ -98,7 +108,12 @@ final class ProgressDeadline {
       decision.startTimer(Timer.ROLLOUT, 0);
     }
     if (progress.isExtended() != (launchDeadlineMillis > 0)) {
-      progress = new Progress(progress.version(), progress.updatedCount(), progress.taskId(), launchDeadlineMillis > 0);
+      progress =
+          new Progress(
+              progress.version(),
+              progress.updatedCount(),
+              progress.taskId(),
+              launchDeadlineMillis > 0);
     }
     return Math.max(policy.getProgressDeadlineMs(), launchDeadlineMillis);
   }
@@ -135,7 +150,8 @@ final class ProgressDeadline {
   /** A task that the rollout did not stop counts only while such tasks alone use up the budget. */
   private static boolean awaitsShutdownDelay(SlotTable table) {
     return table.getCount(SlotFlag.UPDATE_DELAYED) > 0
-        || (table.getCount(SlotFlag.UNAVAILABLE) > 0 && table.getCount(SlotFlag.UNAVAILABLE) <= table.getCount(SlotFlag.STOP_DELAYED)
+        || (table.getCount(SlotFlag.UNAVAILABLE) > 0
+            && table.getCount(SlotFlag.UNAVAILABLE) <= table.getCount(SlotFlag.STOP_DELAYED)
             && table
                 .streamIndexes(SlotFlag.UNAVAILABLE)
                 .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED)));

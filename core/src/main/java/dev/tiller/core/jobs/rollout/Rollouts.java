@@ -1,26 +1,26 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.jobs.versions.AutomaticReverts;
-import dev.tiller.core.model.Job;
 import dev.tiller.core.jobs.JobAction;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobEdit;
 import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.jobs.JobGoal;
-import dev.tiller.core.state.JobState;
 import dev.tiller.core.jobs.JobTimers;
-import dev.tiller.core.jobs.versions.JobVersions;
-import dev.tiller.core.model.JobWrite;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.model.Rollout;
-import dev.tiller.core.model.Slot;
+import dev.tiller.core.jobs.JobTimers.Timer;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
+import dev.tiller.core.jobs.versions.AutomaticReverts;
+import dev.tiller.core.jobs.versions.JobVersions;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Rollout.Status;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
-import dev.tiller.core.jobs.JobTimers.Timer;
-import dev.tiller.core.model.Rollout.Status;
+import dev.tiller.core.state.JobState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a job's move to a new revision is promoted, has succeeded or has failed. Other than
@@ -87,15 +87,18 @@ public final class Rollouts {
   private JobAction.@Nullable RolloutAction findNextStep() {
     if (rollout.getStatus() == Status.SUCCEEDED) {
       return continueSucceededRollout();
-    } else if (table.hasAny(SlotFlag.PENDING_CANARY.mask) && AvailabilityBudget.countMissingCanaries(goal, table) < 0) {
-      return releaseCanaries();
+    } else if (table.hasAny(SlotFlag.UPDATE_PENDING.mask)
+        && AvailabilityBudget.countMissingCanaries(goal, table) < 0) {
+      return releaseSlots();
     }
     boolean isPromotionDue = !rollout.getPromoted() && isPromotionDue();
     boolean isPromoted = rollout.getPromoted() || isPromotionDue;
     if (rollout.getStatus() == Status.FAILED) {
-      boolean hasRecovered = isPromoted && (!goal.isHeld() || areAllSlotsUpdated()) && isFinished(false);
+      boolean hasRecovered =
+          isPromoted && (!goal.isHeld() || areAllSlotsUpdated()) && isFinished(false);
       return hasRecovered ? createSuccess() : null;
-    } else if (rollout.getStatus() == Status.RUNNING && !table.hasAny(SlotFlag.REGULAR.mask | INELIGIBLE_FLAGS)) {
+    } else if (rollout.getStatus() == Status.RUNNING
+        && !table.hasAny(SlotFlag.REGULAR.mask | INELIGIBLE_FLAGS)) {
       return changeStatus(Status.SUCCEEDED, isPromoted);
     } else if (rollout.getPromoted() && isFinished(false)) {
       return createSuccess();
@@ -118,11 +121,15 @@ public final class Rollouts {
       return new JobAction.FinishRevert();
     }
     // A rollout without slots proved nothing, so it resumes with the first.
-    return table.hasAny(SlotFlag.REGULAR.mask) && !isStable() ? changeStatus(Status.RUNNING, rollout.getPromoted()) : null;
+    return table.hasAny(SlotFlag.REGULAR.mask) && !isStable()
+        ? changeStatus(Status.RUNNING, rollout.getPromoted())
+        : null;
   }
 
   private boolean isFinished(boolean isOverdue) {
-    return !table.hasAny(UNFINISHED_FLAGS & ~SlotFlag.AWAITED.mask) && countUpdatedSlots(table) > 0 && rules.hasUpdatedAllSlots(isOverdue);
+    return !table.hasAny(UNFINISHED_FLAGS & ~SlotFlag.AWAITED.mask)
+        && countUpdatedSlots(table) > 0
+        && rules.hasUpdatedAllSlots(isOverdue);
   }
 
   private JobAction.@Nullable RolloutAction checkDeadline() {
@@ -133,20 +140,31 @@ public final class Rollouts {
       return createSuccess();
     }
     int slotCount = table.getCount(SlotFlag.REGULAR);
-    String progress = slotCount == 0 ? NO_ELIGIBLE_WORKER : "%d of %d are healthy".formatted(table.getCount(SlotFlag.UPDATED), slotCount);
+    String progress =
+        slotCount == 0
+            ? NO_ELIGIBLE_WORKER
+            : "%d of %d are healthy".formatted(table.getCount(SlotFlag.UPDATED), slotCount);
     return new JobAction.FailRollout(
         Rollout.newBuilder()
-            .setDetail("no task became healthy within progress_deadline=%dms; %s".formatted(goal.getSpec().getUpdate().getProgressDeadlineMs(), progress))
+            .setDetail(
+                "no task became healthy within progress_deadline=%dms; %s"
+                    .formatted(goal.getSpec().getUpdate().getProgressDeadlineMs(), progress))
             .build());
   }
 
   /** Returns vacated slots to the stable version, after a failure or a lowered {@code canary}. */
-  private JobAction.RolloutAction releaseCanaries() {
+  private JobAction.RolloutAction releaseSlots() {
     JobWrite.Builder write = JobWrite.newBuilder().setName(goal.job().name());
     table
-        .streamIndexes(SlotFlag.PENDING_CANARY)
-        .limit(Math.min(-AvailabilityBudget.countMissingCanaries(goal, table), JobEdit.MAX_SLOT_COUNT))
-        .forEach(index -> write.addPutSlots(facts.getSlot(index).toBuilder().setDesiredRevision(goal.stable().getRevision())).addUnreportedSlotIndexes(index));
+        .streamIndexes(SlotFlag.UPDATE_PENDING)
+        .limit(
+            Math.min(-AvailabilityBudget.countMissingCanaries(goal, table), JobEdit.MAX_SLOT_COUNT))
+        .forEach(index ->
+            write
+                .addPutSlots(
+                    facts.getSlot(index).toBuilder()
+                        .setDesiredRevision(goal.stable().getRevision()))
+                .addUnreportedSlotIndexes(index));
     return new JobAction.WriteRecords(write.build());
   }
 
@@ -228,13 +246,16 @@ public final class Rollouts {
         Rollout.newBuilder()
             .setFailedTask(end)
             .setFailedSlotIndex(slot.getIndex())
-            .setDetail("task %d ended as %s%s, and its slot keeps failing".formatted(end.getTaskId(), end.getReason(), Slots.formatExitCode(end)))
+            .setDetail(
+                "task %d ended as %s%s, and its slot keeps failing"
+                    .formatted(end.getTaskId(), end.getReason(), Slots.formatExitCode(end)))
             .build());
   }
 
   private JobAction.RolloutAction createSuccess() {
     Job record = goal.job().record();
-    return writeStatus(record.toBuilder().setStableVersion(record.getVersion()), Status.SUCCEEDED, true);
+    return writeStatus(
+        record.toBuilder().setStableVersion(record.getVersion()), Status.SUCCEEDED, true);
   }
 
   private JobAction.RolloutAction changeStatus(Status status, boolean isPromoted) {
@@ -242,9 +263,11 @@ public final class Rollouts {
   }
 
   /** Each status has a deadline of its own. */
-  private JobAction.RolloutAction writeStatus(Job.Builder record, Status status, boolean isPromoted) {
+  private JobAction.RolloutAction writeStatus(
+      Job.Builder record, Status status, boolean isPromoted) {
     decision.setTimers(decision.getTimers().withProgress(JobTimers.Progress.NONE));
     record.getRolloutBuilder().setStatus(status).setPromoted(isPromoted).clearLastProgress();
-    return new JobAction.WriteRecords(JobWrite.newBuilder().setName(goal.job().name()).setJob(record).build());
+    return new JobAction.WriteRecords(
+        JobWrite.newBuilder().setName(goal.job().name()).setJob(record).build());
   }
 }

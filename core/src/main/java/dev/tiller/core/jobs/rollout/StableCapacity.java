@@ -1,8 +1,7 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Placement;
@@ -13,6 +12,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.PreemptibleCapacities;
 import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
@@ -25,11 +25,11 @@ public final class StableCapacity {
   private StableCapacity() {}
 
   /**
-   * Returns how many slots of the job may start {@code stable} once the job's own tasks, and
-   * those that it can preempt, have ended. It visits the slots of all matching workers.
+   * Returns how many slots of the job may start {@code stable} once the job's own tasks, and those
+   * that it can preempt, have ended. It visits the slots of all matching workers.
    */
   public static long countFillableSlots(JobFacts facts, JobSpec stable) {
- JobState job = facts.goal().job();
+    JobState job = facts.goal().job();
     Placement placement = JobSpecs.getEffectivePlacement(stable);
     int count = job.getSpec().getCount();
     boolean usesVolumes = Volumes.hasSlotVolume(stable);
