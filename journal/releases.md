@@ -116,6 +116,7 @@ Variants of a job file with variables and of three variable files (encodings, li
 | N1043 | A revert stopped a healthy task for a spec whose secret was deleted | Only uploads checked secrets. A revert's check now does too |
 | N1044 | A job that an apply had taken over stayed owned after the revert | The undo had no owner, and was not saved for an unchanged job. It has both now |
 | N1045 | Renaming a job with a static port blocks until a user stops the old one | Still so; the CLI now says what to do. Pruning whenever a release is blocked was not tried: it would stop a working service for a successor that may never fit |
+| N1047 | A prune failed an unchanged batch job that depended on the pruned one, without a warning | Only changed jobs were searched. The dependents of each pruned job now are too |
 
 ## Known limits
 

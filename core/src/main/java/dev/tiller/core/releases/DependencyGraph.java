@@ -1,8 +1,10 @@
 package dev.tiller.core.releases;
 
 import com.google.common.collect.Iterables;
+import dev.tiller.core.controller.releases.Releases;
 import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobLinks;
 import dev.tiller.core.state.JobState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +32,11 @@ final class DependencyGraph {
       changesByName.put(change.getJobName(), change);
       if (change.getInput().getDependsOnCount() > 0) {
         dependentNames.add(change.getJobName());
+      } else if (Releases.isPrune(change)) {
+        state
+            .getJobLinks()
+            .getNames(JobLinks.Relation.DEPENDENT, change.getJobName())
+            .forEach(dependentNames::add);
       }
     }
   }
@@ -65,6 +72,10 @@ final class DependencyGraph {
   List<String> listMissingJobs() {
     List<String> warnings = new ArrayList<>();
     for (String name : dependentNames) {
+      ReleaseChange own = changesByName.get(name);
+      if (own != null && Releases.isPrune(own)) {
+        continue;
+      }
       for (String dependency : getDependencyNames(name)) {
         ReleaseChange change = changesByName.get(dependency);
         if (change == null ? state.findVisibleJob(dependency) == null : !change.hasInput()) {

@@ -353,6 +353,16 @@ class ReleaseTest {
         .isEqualTo(Status.SUCCEEDED);
   }
 
+  /** N1047. */
+  @Test
+  void pruneWarnsOfAnUnchangedJobThatDependsOnIt() {
+    releases.runApply(List.of(createBatchJob("a"), createBatchJob("b", "a")));
+
+    assertThat(releases.checkUpload(List.of(), "a").warnings())
+        .containsExactly("job b depends on job a, which is pruned");
+    assertThat(releases.checkUpload(List.of(), "a", "b").warnings()).isEmpty();
+  }
+
   @Test
   void dependentJobDoesNotAcceptThePreviousRunOfItsDependency() {
     releases.runApply(List.of(createBatchJob("z")));
