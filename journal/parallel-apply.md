@@ -62,7 +62,7 @@ Five servers on one machine are short of CPU, so the first version, which used e
 - `ListMapper.sizeForWork` wakes one thread for each 300 µs of estimated work, on the leader too.
 
 At a tenth of the size, on an overloaded machine, in one run, the CPU time over serial apply was 1.49 with eight threads for each entry, 1.20 with sized phases, and 1.18 for six entries.
-The sized version has not been timed on an idle machine.
+The sized version has not been timed on an idle machine. Before it, the partition threads of a real server used 0.5 to 0.95 cores at 2,000 changes a second.
 
 The caller works too, and waits only for elements that a thread has begun. That wait counts as idle time of the replica thread, or the server would seem short of a processor.
 **A bug in the first version:** a pool thread that started after its call had returned read the size of the caller's list, which had changed. It showed as one exception in a benchmark. The call now copies the list.

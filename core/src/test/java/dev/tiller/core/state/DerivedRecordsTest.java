@@ -21,6 +21,7 @@ class DerivedRecordsTest {
         state.getJobLinks().getNames(JobLinks.Relation.WAITER, "import").size(),
         state.findJob("db").volumes().streamSlotIndexes("a").count(),
         state.findWorker("a") != null,
+        state.hasShortLeaseTask(),
         state.recordChargeBytes,
         state.systemSlotChargeBytes,
         state.namespaceCharges.getOrDefault("default", NamespaceCharge.NONE));
@@ -32,6 +33,7 @@ class DerivedRecordsTest {
         "links",
         "volumes",
         "names",
+        "shortLeases",
         "charge",
         "systemCharge",
         "namespaceCharge",
@@ -49,6 +51,7 @@ class DerivedRecordsTest {
     switch (recordName) {
       case "links" -> damaged.jobLinks = JobLinks.EMPTY;
       case "names" -> damaged.workerIdsByName = damaged.workerIdsByName.with("a", null);
+      case "shortLeases" -> damaged.shortLeaseTaskCount++;
       case "charge" -> damaged.recordChargeBytes = Long.MAX_VALUE / 2;
       case "systemCharge" -> damaged.systemSlotChargeBytes++;
       case "namespaceCharge" -> damaged.namespaceCharges = ClusterState.EMPTY.namespaceCharges;

@@ -10,7 +10,6 @@ import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.health.HealthView;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.health.ServiceMonitor;
-import dev.tiller.server.health.ShortLeaseTracker;
 import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
 import dev.tiller.server.replica.Replica;
 
@@ -28,7 +27,6 @@ public final class LeaderStallDetector {
   private final ReadBarriers barriers;
   private final Gateway gateway;
   private final ServiceMonitor monitor;
-  private final ShortLeaseTracker shortLeases = new ShortLeaseTracker();
   private long observedNanos;
 
   /** The part of the current wait for which the leader of {@code ledTerm} is responsible. */
@@ -112,9 +110,8 @@ public final class LeaderStallDetector {
         || reportedByPeers) {
       monitor.suspendAttestations(nowNanos);
     }
-    shortLeases.updateState(replica.getApplied().state());
     if (previousChargedNanos < SHORT_LEASE_STALL_NANOS && chargedNanos >= SHORT_LEASE_STALL_NANOS) {
-      hasShortLease = shortLeases.hasShortLeaseTask();
+      hasShortLease = replica.getApplied().state().hasShortLeaseTask();
     }
     // Large entries delay all requests in order, and would do so under any successor.
     boolean isDelayedInOrder =
