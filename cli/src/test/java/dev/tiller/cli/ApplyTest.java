@@ -133,6 +133,35 @@ class ApplyTest {
   }
 
   @Test
+  void valueWithUnbalancedQuotesArrivesUnchangedAndWithoutAWarning() throws Exception {
+    Path jobs = writeServices("quoted", "q1");
+    Files.writeString(
+        jobs.resolve("screen.yaml"),
+        "{name: screen, type: batch, command: [sleep, '0'], parameters: {optional: [SIZE]}}");
+
+    String value = "\\\"\\\"\" wide";
+    Cli.Result applied = cli.runCommand("apply", jobs, "--var=version=" + value);
+    assertThat(applied.stderr()).doesNotContain("WARN");
+    assertThat(readVariable("q1", "VERSION")).isEqualTo(value);
+    Cli.Result dispatched = cli.runCommand("job", "dispatch", "screen", "SIZE=27\" wide");
+    assertThat(dispatched.exitCode()).isEqualTo(ExitCodes.SUCCESS);
+    assertThat(dispatched.stderr()).doesNotContain("WARN");
+  }
+
+  @Test
+  void invalidOptionValueIsAUsageErrorThatNamesTheOption() throws Exception {
+    Path jobs = writeServices("options", "o1");
+
+    Cli.Result limit = cli.runCommand("apply", jobs, "--max-parallel-jobs=0");
+    assertThat(limit.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(limit.stderr())
+        .startsWith("tiller: --max-parallel-jobs must be at least 1, found 0");
+    Cli.Result variable = cli.runCommand("apply", jobs, "--var=version");
+    assertThat(variable.exitCode()).isEqualTo(ExitCodes.USAGE);
+    assertThat(variable.stderr()).contains("--var", "version");
+  }
+
+  @Test
   void dryRunNamesTheJobThatWouldNotFit() throws Exception {
     Path jobs = writeServices("large", "fits");
     Files.writeString(

@@ -274,14 +274,15 @@ public final class JobCommands {
       @Parameters(
               index = "1..*",
               paramLabel = "NAME=VALUE",
+              converter = Assignment.Converter.class,
               description = "A parameter of the job.")
-          @Nullable Map<String, String> parameters,
+          @Nullable List<Assignment> parameters,
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
     ApiRequest<JobChange> request =
-        Api.dispatchJob(name, parameters == null ? Map.of() : parameters);
+        Api.dispatchJob(name, parameters == null ? Map.of() : Assignment.toMap(parameters));
     return changeJob(request.withIdempotencyKey(client.idempotency.getKey()), wait, client, output);
   }
 

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -18,8 +17,9 @@ public final class VariableOptions {
   @Option(
       names = "--var",
       paramLabel = "K=V",
+      converter = Assignment.Converter.class,
       description = "The value of $(var.K) in job files. It overrides those of --var-file.")
-  Map<String, String> values = new LinkedHashMap<>();
+  List<Assignment> assignments = new ArrayList<>();
 
   @Option(
       names = "--var-file",
@@ -41,6 +41,7 @@ public final class VariableOptions {
         throw new UncheckedIOException(failure);
       }
     }
+    Map<String, String> values = Assignment.toMap(assignments);
     for (String name : values.keySet()) {
       if (!VariableFiles.NAME.matcher(name).matches()) {
         throw new CommandException(

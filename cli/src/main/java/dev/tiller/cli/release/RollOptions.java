@@ -1,8 +1,12 @@
 package dev.tiller.cli.release;
 
-import dev.tiller.server.jobspec.Fields;
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options that an apply and a revert share. */
 final class RollOptions {
@@ -17,6 +21,9 @@ final class RollOptions {
       description = "Return as soon as the servers have accepted the changes.")
   boolean detaches;
 
+  @Spec(Spec.Target.MIXEE)
+  @Nullable CommandSpec command;
+
   @Nullable Integer maxParallelJobs;
 
   @Option(
@@ -25,6 +32,11 @@ final class RollOptions {
       description =
           "Change at most N jobs at a time. Default: 5%% of the running jobs, growing to 20%%.")
   void setMaxParallelJobs(int count) {
-    maxParallelJobs = Fields.requireRange("--max-parallel-jobs", count, 1, Integer.MAX_VALUE);
+    if (count < 1) {
+      throw new ParameterException(
+          requireNonNull(command).commandLine(),
+          "--max-parallel-jobs must be at least 1, found " + count);
+    }
+    maxParallelJobs = count;
   }
 }
