@@ -26,6 +26,7 @@ The task holds its lease without a gap, so the proof of P3 does not change, and 
 - Every exit of a service costs one more report and one renewal, and its replacement starts one commit later. Batch tasks and ordered stops pay nothing.
 - A launch of a service carries its restart policy: about 12 bytes.
 - The checkers of the simulator and of the benchmark now accept a second start of a task id, on the same worker and after the task's own exit.
+  At first the simulator's checker accepted it after any stop, also an expired lease, and the benchmark's after any delay. They now require an exit, and the delay of 5 s, respectively.
 - Restarts in place are not counted on the servers. They show in the task's log.
 
 ## Details that would have been bugs

@@ -98,11 +98,7 @@ final class TaskChecker {
     events.traceLine(() -> run + " starts");
     events.recordHistory(run.launch.getTaskId());
     Run earlier = runsByTaskId.put(run.launch.getTaskId(), run);
-    // Only a restart in place, by the supervisor that ran the task, may repeat its id.
-    if (earlier != null
-        && (earlier.machine != run.machine
-            || run.launch.getJobType() == JobType.BATCH
-            || run.launch.getRestartCount() <= earlier.launch.getRestartCount())) {
+    if (earlier != null && !isRestartInPlace(earlier, run)) {
       throw new Violation("%s starts twice", run);
     }
     Run previous =
@@ -127,6 +123,14 @@ final class TaskChecker {
     if (!Placements.hasCapacity(run.machine.info, getRequests(run.machine))) {
       throw new Violation("%s exceeds the worker's capacity, with %s", run, running);
     }
+  }
+
+  /** Only the supervisor that ran a task may repeat its id, after the task has exited by itself. */
+  private static boolean isRestartInPlace(Run earlier, Run run) {
+    return earlier.machine == run.machine
+        && run.launch.getJobType() != JobType.BATCH
+        && run.launch.getRestartCount() == earlier.launch.getRestartCount() + 1
+        && (earlier.stopReason == StopReason.FAILED || earlier.stopReason == StopReason.COMPLETED);
   }
 
   List<Resources> getRequests(Machine machine) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the tasks of each job: one at a time for each slot, started once, and well placed. */
 final class SlotCheck {
+  /** A worker waits at least this long for a grant before it restarts a task in place. */
+  private static final long MIN_RESTART_DELAY_US = 5_000_000;
+
   private final History history;
   private final StopCauses stopCauses;
   private final Consumer<Violation> violations;
@@ -82,6 +85,7 @@ final class SlotCheck {
     return previous != null
         && previous.id == task.id
         && previous.worker.index() == task.worker.index()
+        && task.startUs - previous.stopUs >= MIN_RESTART_DELAY_US
         && (previous.reason == StopReason.FAILED || previous.reason == StopReason.COMPLETED);
   }
 

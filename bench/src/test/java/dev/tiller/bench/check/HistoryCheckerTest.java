@@ -86,6 +86,23 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "FAILED, 5100, 0, false",
+    "COMPLETED, 5100, 0, false",
+    "FAILED, 5099, 0, true",
+    "FAILED, 5100, 1, true",
+    "LEASE_EXPIRED, 5100, 0, true"
+  })
+  void taskIdRepeatsOnlyOnItsWorkerFiveSecondsAfterItsOwnExit(
+      StopReason reason, int restartMs, int workerIndex, boolean isViolation) {
+    builder.submitJob(0, "j", "");
+    stopTask(builder.startTask(7, 5, "j", 0, 1, 0), 100, reason);
+    builder.startTask(7, restartMs, "j", 0, 1, workerIndex);
+
+    assertThat(findViolations().contains(Violation.Kind.TASK_STARTED_TWICE)).isEqualTo(isViolation);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"cpu", "memory_mb"})
   void workerCapacityMayBeFilledButNotExceeded(String resource) {
     builder.submitJob(0, "j", "'count':2,'%s':500".formatted(resource));
