@@ -77,7 +77,7 @@ Whether that caused the failed run is unknown.
 Six cases of `SilentWorkerTest` failed with probes switched off. `UnresponsiveWorkerTest` covers the leader and the planner.
 With real processes, an agent was paused and 12 jobs were submitted at intervals of 0.2 s. It got one task, and no further one. An agent of 0.3.0 ran a task beside it.
 
-## Open
+## The rest
 
-A task that is assigned before the mark still waits for its lease: the 2 to 5% above. Replacing it sooner needs a start deadline on the worker, which touches P3.
-`SilentWorkerTest.jobsOfTheFirstSecondAfterTheLossStartWithinFiveSeconds` is expected to fail. No attempt was made here.
+A task that is assigned before the mark, the 2 to 5% above, waited for its lease. The [start deadline](start-deadline.md) replaces it within 5 s.
+`SilentWorkerTest.jobsOfTheFirstSecondAfterTheLossStartWithinFiveSeconds` passes, once its cluster is 12 s old instead of 6 s: no server clears a loss in its first 11.2 s.

@@ -1,6 +1,6 @@
 # Promises: leases that outlast the leader
 
-Model-checked, not built. The [start deadline](start-deadline.md) was checked in the same model.
+Model-checked, and then [built](#what-was-built). The [start deadline](start-deadline.md) was checked in the same model.
 
 ## Problem
 
@@ -102,7 +102,7 @@ These larger searches ran on one thread each, on a shared machine with a load av
 exceed **the renewal interval, plus a round trip, plus the stall timeout**. It checked that for four sets of values. If a request is dropped when it finds the log stalled for less than the timeout,
 a log that stalls briefly at each renewal stops the task with any lease.
 
-## Rules to build
+## Rules
 
 T is 10 s, a constant of feature level 4. The stall timeout is 0.5 s. Both are proposals: safety holds for any values. The names in capitals are those of `LeaseRule`, and each needs a safeguard patch.
 
@@ -144,9 +144,42 @@ Beside 0.3.0:
 14. Grants carry terms only from a state at level 4, and rule 11 applies from the same entry (`OFFER_PROMISES_FROM_LEVEL_4`). So there are no promises while a 0.3.0 server is a member.
 15. A 0.3.0 agent ignores the terms. An agent with a 0.3.0 supervisor must ignore promises: `extendLeases` would extend long leases beyond them. The servers need no capability, because rule 11 applies to all workers.
 
+## What was built
+
+The limit is the lesser of `max_lease` and one hour, and a plain majority of promises suffices. The code departs from the rules in these points. The model already lets a worker ask,
+and a voter promise, at any time, so none needed a new search.
+
+| Rule | Built | Why |
+|---|---|---|
+| 2 | A `PromiseRequest` of its own, from 30% of the shortest lease on, every second. It names the terms | Each promise postpones all losses by 11.2 s, so a worker should not ask at every renewal. The gateway needs no session and no state, and any connection will do |
+| 3 | An answer counts for every request that preceded its batch | The gateway keeps one number for each voter, and a long round trip needs no timeout |
+| 7 | A voter also promises while its gateway's batches wait or are ignored | A leader that passes barriers but drops renewals stops no task either |
+| 10 | Each status of the leader begins a round, and an answer counts for all earlier ones | No new message and no timeout. It adds up to 80 ms to a loss |
+| 13 | The first terms of level 4 also get the unknown terms of an earlier epoch | The lost entries may have reached level 4 although the survivors had not. The model has one transition in a run, so it could not show this |
+| | The supervisor keeps the terms with the grant's send time | An agent that restarts during a stall would have none |
+
+**What the rules lacked.**
+
+- The margins before a promise's end must follow T, not the lease. The stop signal precedes the end of a lease of 5 minutes by up to 30 s, which is more than a whole promise.
+- A restarted server closed the connections of enrolled workers, because its state lacked their keys. Now the certificate alone suffices for promises while the server does not serve.
+  Its other messages wait (`DeferredMessages`), since a second handshake of the whole fleet would fall into the few seconds between the last promise and the first grant.
+- `PromiseTest.taskOnPromisesIsReplacedOnlyAfterThePromisesHaveEnded` failed at first: a worker whose connections were all silent did not adopt a connection to a server that was not serving. It now replaces a silent standby with it.
+- A worker on promises seeks no other primary. It would otherwise open a connection every few seconds, for up to an hour.
+
+**Results.** The simulator's random schedules stall all disks, restart all servers without their state, and give a worker promises while the leader has a quorum. `FloorChecker` checks every clearance.
+Each of the 22 `promise-*` safeguard patches is caught. Rule 15 has none, because an old supervisor ignores the request. On real processes:
+
+| Run | Result |
+|---|---|
+| Three servers are killed and two wait for `--trust-disk`, with an enrolled worker and a real task (`ClusterLifecycleTest`) | The same process outlasts its lease |
+| `leaderless --scale 0.03`: 240 workers, about 8,700 tasks, no commit for 120 s | No task stopped |
+
+**The lease scan** visited every worker four times a second. `RenewalQueue` orders workers by the last renewal that the scan has seen, and visits one again only once that renewal is attested to be a start lease old.
+By arithmetic a healthy worker is now visited about every 3.5 s, a fourteenth as often. A list in the order of renewals would visit none, but cost more for each renewal than that visit does.
+
 ## Costs
 
-- A loss takes one more round trip between the servers.
+- A loss takes one more exchange of statuses.
 - A voter cannot clear for 11.2 s after a promise or its start. Today it attests nothing for 5 s after a stall.
 - For the limit after a change of the voters, losses need a majority of the former ones too. After a forced recovery there are none for that long. `worker remove --force` still works.
 

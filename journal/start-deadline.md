@@ -1,6 +1,6 @@
 # A start deadline
 
-Model-checked, not built. [Promises](lease-promises.md) describes the model, its searches and its limits.
+Model-checked, and then [built](#what-was-built), with a start lease of 3.5 s. [Promises](lease-promises.md) describes the model, its searches and its limits.
 
 ## Problem
 
@@ -23,7 +23,7 @@ The first two lost by reasoning.
 - **A forced recovery can lose a start that the worker saw confirmed.** The worker then runs on the long lease, and the survivors see an unconfirmed task. So tasks of an earlier epoch have no start deadline.
 - **With promises, a refill needs the same clearance as a loss.** Otherwise the unconfirmed task runs on promises while attestations alone refill its slot.
 - **A wrong guess: that apply must settle the race of a start report and a refill.** I listed that as a rule, and its omission had no counterexample. If the start was unrecorded when the round began,
-  the worker had no confirmation at its deadline, and the task is dead whatever commits later. The check is needed once, at any time after the attestations. Apply is still the simplest location.
+  the worker had no confirmation at its deadline, and the task is dead whatever commits later. The check is needed once, at any time after the attestations. Apply is still the simplest location. That holds only while a task starts before its report: see [below](#what-was-built).
 
 ## What a fault of the leader costs
 
@@ -52,7 +52,7 @@ Other costs:
 - If the leader is lost with the workers, refills wait for today's 5 s without attestations, or for 11.2 s after the last promise.
 - A leader that passes barriers but drops reports and renewals causes no promises, and can stop unconfirmed tasks before it is replaced. Counting a stalled renewal as a stall would cover that; it is not modelled.
 
-## Rules to build
+## Rules
 
 The names in capitals are those of `LeaseRule`, and each needs a safeguard patch.
 
@@ -71,7 +71,65 @@ The names in capitals are those of `LeaseRule`, and each needs a safeguard patch
    (`ADD_MARGIN_TO_START_LEASE`, `REJECT_LOSS_AFTER_RENEWAL`), with the clearances of any loss (`CLEAR_BEFORE_REFILL`).
 8. A task of an earlier epoch never counts as unconfirmed on the servers (`EXEMPT_TASKS_OF_EARLIER_EPOCH`).
 
+## What was built
+
+| Rule | Built | Why |
+|---|---|---|
+| 1 | Only a task that another worker could replace gets a start lease: none beside a predecessor, in a system job, with a slot volume or with `at_most_once` | It gains nothing there, so updates in place cost nothing |
+| 2 | The first recorded report clears `start_lease_ms` | One field, and no growth of the state |
+| 3 | `ReportsApplied`, which already answers each report, lists the confirmed ids from the gateway's state. The agent repeats an unconfirmed report at each grant | No new message between worker and server. An assignment cannot confirm: it also lists a task with a damaged launch as started |
+| 5 | With too little headroom the agent reports the *waiting* task, and starts it once confirmed | A report commits at once, and a renewal waits up to 150 ms. On a slow cluster no grant would ever leave enough headroom |
+| 6 | After 100 ms without a confirmation the agent reports the task itself, and renews every 750 ms | A slow setup then does not run under the start lease |
+| 7 | Servers attest during their grace period too, with a mark. Such attestations count only for the start lease of a worker that is unresponsive or not ready | The site may hold the leader, and the grace period alone is 5 s |
+
+**The model refuted my change of rule 5.** With reports from waiting tasks it found: begin round, commit the report, confirm, start, commit the refill. So apply *must* settle that race after all
+(`REJECT_REFILL_AFTER_REPORT`). The code already did, by luck of location. The bounds of `LeaseModelTest` are safe with the rule; the larger searches were not repeated.
+
+### The length
+
+Simulator, 150 workers, syncs of 1 ms for the first three columns (2,000 new jobs), and `SiteLossTest` with three seeds for the last. No run had a promise.
+
+| Start lease | Starts that waited for a commit | Reports | Start, p50 / p99 | Slowest start around the loss of a site |
+|---|---|---|---|---|
+| None | 0 | 2,000 | 2.7 / 3.4 ms | A lease |
+| 2.5 s | 34% | 2,678 | 2.8 / 6.6 ms | 3.7 to 3.8 s |
+| 3 s | 10% | 2,191 | 2.7 / 6.3 ms | 4.1 to 4.3 s |
+| **3.5 s** | 0 | 2,000 | 2.7 / 3.4 ms | 4.7 to 4.8 s |
+| 4 s | 0 | 2,000 | 2.7 / 3.6 ms | 5.1 to 5.4 s |
+
+3.5 s is the shortest at which no ordinary start waits. The scan now runs every 125 ms instead of 250 ms, which leaves a little more of the 5 s.
+
+### Overload stopped healthy tasks
+
+The first version had 3 s and no early renewals, and passed its simulator tests. On real processes at scale 0.03, on a machine with a load average of 60 to 140,
+`site-loss` stopped 2 healthy tasks, `leaderless` 338 and `slow-disks` some too. All that I inspected were unconfirmed, and had started in an overloaded phase: the setup, or the backlog after the fault.
+I had analysed faults of the leader. But a worker or gateway that is merely slow gets no promises, and a renewal interval of 2 s leaves a start lease almost no slack.
+
+So a worker now starts unconfirmed only while it has evidence of speed. It waits for the confirmation for 20 s after a slow start, two slow grants or a long gap between grants, and while launches are withheld.
+The first task of an `exec` agent waits too: a cold supervisor that stalls beyond a start lease is killed by its watchdog, *with all its tasks*.
+With that and 3.5 s, the three scenarios stopped none, in one run each. A sudden stall of a worker for a second, just at a start, still stops that task.
+
+Two further attempts broke the 5 ms of `RedundantPathsTest`: making *every* worker's first start wait, and counting a single slow grant. A report on which a start waits went to the dead primary first, which cost 50 ms.
+It now goes to all connections if a grant is overdue.
+
+**The alternative** is to always wait for the confirmation. It needs no clock, stops no task, and could refill a slot as soon as a probe fails. It costs each start in a new slot one report and one commit, 3.6 ms above.
+If tasks do stop under overload at full scale, make `StartLeaseTiming.mayStartUnconfirmed` return false.
+
+**On real processes the bounds were missed**, on that loaded machine: `site-loss` had a maximum of 7.7 s for earlier changes (p99 3.6 s) and 7.1 s for later ones (p99 2.3 s), and 23.8 s or less for starts that awaited a lease.
+The two slowest later starts were of one job. The next eight, of 3.3 to 3.9 s, came when the site returned. Neither cause was found.
+
+### Replacing a site's tasks
+
+`SiteLossTest.replacementsGoByPriorityAndDelayNoChange` loses 4,249 tasks on a leader that is slowed sixfold, beside 50 changes a second. Times of replacements count from the loss.
+
+| Version | Changes, mean / max | Median replacement, priority 90 / 10 | Last |
+|---|---|---|---|
+| Before | 71 / 382 ms | 21.6 / 21.5 s | 23.0 s |
+| Passes and plans by priority, paid by the cluster | 79 / 432 ms | 21.5 / 21.6 s | 23.1 s |
+| And recording losses counts toward the round's bulk work | **29 / 172 ms** | **21.1 / 22.0 s** | 22.4 s |
+
+I expected the second row to suffice. But the backlog was not in the queue: the scan recorded losses no faster than they were replaced, in the order of the workers, and each round did both.
+
 ## Not covered
 
-Besides the [model's limits](lease-promises.md#not-covered): the choice of the next worker, attempts and `at_most_once`, volumes, a downgrade of the agent, and a report from a task that still waits in the agent.
-The model has one event for a task's first report and its start.
+Besides the [model's limits](lease-promises.md#not-covered): the choice of the next worker, attempts and `at_most_once`, volumes, a downgrade of the agent and the timing of the agent.

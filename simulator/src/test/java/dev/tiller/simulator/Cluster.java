@@ -4,6 +4,7 @@ import static dev.tiller.simulator.EventQueue.MICROSECOND;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Variable;
@@ -134,6 +135,7 @@ final class Cluster {
         .setFirstPort(20_000)
         .setPortCount(4)
         .addAttributes(Variable.newBuilder().setName("meta.rack").setValue("r" + index % 3))
+        .addAttributes(Capabilities.createAttribute(Capabilities.PROMISES))
         .build();
   }
 

@@ -18,7 +18,8 @@ public record WorkerRecord(int index, String name, AddWorkers group, long addedU
             .setPortCount(10_000)
             .setCpuMillis(group.cpu())
             .setMemoryMib(group.memoryMb())
-            .addAttributes(Capabilities.createAttribute(Capabilities.INPUTS));
+            .addAttributes(Capabilities.createAttribute(Capabilities.INPUTS))
+            .addAttributes(Capabilities.createAttribute(Capabilities.PROMISES));
     new TreeMap<>(group.meta())
         .forEach((key, value) ->
             info.addAttributes(Variable.newBuilder().setName("meta." + key).setValue(value)));

@@ -378,9 +378,10 @@ public final class Controller {
    * entry is sealed; bulk work may also wait for the next entry.
    */
   public boolean scheduleJobs() {
+    long startWork = proposed.getWork();
     boolean moreLeases =
         leaseMonitor.isScanning() && steps.runStep(StepKind.LEASES, this::expireLeases);
-    return scheduler.scheduleJobs() || moreLeases;
+    return scheduler.scheduleJobs(proposed.getWork() - startWork) || moreLeases;
   }
 
   private boolean expireLeases() {

@@ -208,7 +208,7 @@ public record JobPreview(
       boolean moreWork = true;
       while (moreWork) {
         checkCancellation.run();
-        moreWork = scheduler.scheduleJobs() || proposed.hasTransactions();
+        moreWork = scheduler.scheduleJobs(0) || proposed.hasTransactions();
         proposed
             .sealEntry()
             .getTransactionsList()

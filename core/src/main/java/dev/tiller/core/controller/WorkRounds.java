@@ -31,11 +31,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the steps of the {@link WorkQueue} in rounds of bounded {@link Work}. Bulk work has further
- * bounds, so that it fills no queue behind the leader. A job's priority plays no part.
+ * bounds, so that it fills no queue behind the leader. A job's priority orders only the steps that
+ * follow from changes of workers.
  */
 final class WorkRounds {
   private static final int SMALL_WORK_PER_ROUND = Work.MILLISECOND;
   private static final int BULK_WORK_PER_ROUND = Work.MILLISECOND / 2;
+
+  /**
+   * Recording losses takes this much of a round's bulk work. It then outpaces the replacements, so
+   * their backlog forms in the queue, which orders it by priority.
+   */
+  private static final int MAX_CHARGED_LOSS_WORK = BULK_WORK_PER_ROUND * 3 / 4;
 
   /**
    * Bulk work adds no more to an entry once it has added this much. Few entries are in flight, so
@@ -224,9 +231,10 @@ final class WorkRounds {
   /**
    * Takes one round of steps.
    *
+   * @param lossWork that of recording lost tasks in this round
    * @return whether another may find work before the open entry is sealed
    */
-  boolean scheduleJobs() {
+  boolean scheduleJobs(long lossWork) {
     boolean held = proposed.getState().getClusterInfo().getHoldMs() > 0;
     if (startsHeld && !held) {
       recoverQueue();
@@ -239,19 +247,19 @@ final class WorkRounds {
     }
     moreWork |= steps.runStep(StepKind.RECOVERY, recoveryScan::queueUnsettledJobs);
     moreWork |= steps.runStep(StepKind.TIMERS, queue::wakeJobs);
-    moreWork |= runQueuedSteps();
+    moreWork |= runQueuedSteps(Math.min(lossWork, MAX_CHARGED_LOSS_WORK));
     return placements.flush() || moreWork;
   }
 
   /** Returns whether there was any work. */
-  private boolean runQueuedSteps() {
+  private boolean runQueuedSteps(long priorBulkWork) {
     if (bulkSequence != proposed.getSequence()) {
       bulkSequence = proposed.getSequence();
       bulkBytes = 0;
     }
     bulkSources.forEach(BulkSource::enqueue);
-    long startWork = proposed.getWork();
-    bulkWork = 0;
+    long startWork = proposed.getWork() - priorBulkWork;
+    bulkWork = priorBulkWork;
     boolean worked = false;
     long startNanos = steps.getTotalStepNanos();
     BooleanSupplier hasTime = () -> steps.getTotalStepNanos() - startNanos < MAX_ROUND_NANOS;
@@ -280,7 +288,7 @@ final class WorkRounds {
     }
     worked |= runCollectedSteps(hasTime);
     recoveryScan.setLeaderBusy(proposed.getWork() - startWork - bulkWork >= SMALL_WORK_PER_ROUND);
-    return worked || proposed.getWork() > startWork;
+    return worked || proposed.getWork() > startWork + priorBulkWork;
   }
 
   /** Returns whether there were any. */
@@ -309,6 +317,7 @@ final class WorkRounds {
     long startCost = work.readOwnCost();
     int startBytes = proposed.getEntryBytes();
     bulkWindow.setRecording(item.isBulk());
+    work.setRunningPriority(item.getPriority());
     if (item instanceof WorkQueue.Task task) {
       task.run();
     } else if (item instanceof SharedJobQueue.DirtyJob job) {
@@ -318,6 +327,7 @@ final class WorkRounds {
       steps.runStep(StepKind.PLACEMENT, () -> placer.takeStep((PlacementStep) item));
     }
     bulkWindow.setRecording(false);
+    work.setRunningPriority(WorkQueue.NO_PRIORITY);
     work.chargeEntry(entry, work.readOwnCost() - startCost);
     bulkBytes += item.isBulk() ? proposed.getEntryBytes() - startBytes : 0;
     return item.isBulk() ? proposed.getWork() - startWork : 0;

@@ -2,6 +2,7 @@ package dev.tiller.core.jobs;
 
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.StartLeases;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.SlotReservations;
@@ -235,6 +236,7 @@ public final class JobEdit {
             .setCpuMillis(resources.getCpuMillis())
             .setMemoryMib(resources.getMemoryMib())
             .setLeaseMs(spec.getTask().getLeaseMs())
+            .setStartLeaseMs(StartLeases.chooseMillis(proposed.getState(), worker, spec, replaced))
             .setExtra(goal.isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
     if (spec.getUpdate().getMinHealthyMs() > 0 && FeatureLevels.hasLevel4(proposed.getState())) {

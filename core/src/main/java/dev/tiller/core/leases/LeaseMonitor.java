@@ -9,6 +9,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.leases.LossEvidence.Lease;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * removes the workers that an operator declares to be off.
  */
 public final class LeaseMonitor {
-  private static final long SCAN_INTERVAL_NANOS = 250_000_000;
+  private static final long SCAN_INTERVAL_NANOS = 125_000_000;
   private static final int SCANNED_WORKERS_PER_STEP = 1024;
 
   /** Checking a worker's tasks takes as long as scanning this many workers. */
@@ -66,7 +67,7 @@ public final class LeaseMonitor {
   private static final long MIN_DEADLINE_RETENTION_NANOS = 2_000_000_000;
 
   /** Bounds the writes while thousands of workers are slow to reconnect. */
-  private static final int MAX_DISCONNECTIONS_PER_SCAN = 64;
+  private static final int MAX_DISCONNECTIONS_PER_SCAN = 32;
 
   private final ProposedState proposed;
   private final JobQueue queue;
@@ -80,6 +81,10 @@ public final class LeaseMonitor {
   private ClearedAttestations clearedAttestations = ClearedAttestations.NONE;
   private LeaseAttestations attestations =
       new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of(), neededElapsedMillis);
+
+  /** The newest sequence in any attestation, including those during a grace period. */
+  private long attestedSequence;
+
   private LossEvidence losses;
   private final RenewalQueue renewalQueue = new RenewalQueue();
   // Tasks start only on the current incarnation, so a worker stays here until its record changes.
@@ -152,7 +157,9 @@ public final class LeaseMonitor {
     neededElapsedMillis.clear();
     ClusterInfo info = proposed.getState().getClusterInfo();
     latestAttestations = newAttestations;
-    attestations = new LeaseAttestations(info, newAttestations, neededElapsedMillis);
+    var allAttestations = new LeaseAttestations(info, newAttestations, neededElapsedMillis);
+    attestations = allAttestations.excludeGrace();
+    attestedSequence = allAttestations.getNewestSequence();
     losses = createLossEvidence();
     // The lost history may have workers of any version.
     int holdMillis = SlewedClocks.getSlewedLeaseMillis(info.getHoldMs());
@@ -160,7 +167,7 @@ public final class LeaseMonitor {
       Epochs.releaseHold(proposed);
     }
     PromiseTermChanges.retireFormerTerms(proposed, attestations);
-    dueIds = renewalQueue.pollDueIds(proposed.getState(), attestations.getNewestSequence());
+    dueIds = renewalQueue.pollDueIds(proposed.getState(), attestedSequence);
     visitedCount = 0;
     disconnectionCount = 0;
   }
@@ -324,8 +331,22 @@ public final class LeaseMonitor {
 
   private boolean isOverdue(WorkerState worker) {
     return worker.isDeclaredOff()
-        || (proposed.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
+        || (proposed.getState().getRenewalSequence(worker.id())
+                <= (isSuspected(worker) ? attestedSequence : attestations.getNewestSequence())
             && hasLease(worker));
+  }
+
+  /** Such a worker's silence is not explained by a disturbance of the servers. */
+  private static boolean isSuspected(WorkerState worker) {
+    return worker.status() != Worker.Status.READY || worker.isUnresponsive();
+  }
+
+  private Lease getLease(WorkerState worker, Task task) {
+    long sequence = proposed.getState().getRenewalSequence(task);
+    return Slots.isUnconfirmed(task, proposed.getState().getClusterInfo())
+        ? new Lease(sequence, task.getStartLeaseMs(), isSuspected(worker))
+        : new Lease(
+            sequence, SlewedClocks.getMaxLeaseMillis(worker, task), /* skipsGrace= */ false);
   }
 
   private static boolean hasLease(WorkerState worker) {
@@ -376,7 +397,12 @@ public final class LeaseMonitor {
     // Neither a task with a short lease nor an extra slot may be placed on the silent worker.
     if (transaction.getPutWorkersCount() == 0
         && worker.status() == Worker.Status.READY
-        && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
+        && (attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)
+            || (transaction.hasClearanceRound()
+                && getLosses()
+                    .isLost(
+                        new Lease(
+                            renewalSequence, Leases.START_LEASE_MILLIS, isSuspected(worker)))))) {
       transaction.addPutWorkers(
           WorkerCommands.changeStatus(proposed, worker, Worker.Status.DISCONNECTED));
     }
@@ -446,13 +472,12 @@ public final class LeaseMonitor {
       if (task.getWorkerId() != worker.id()) {
         continue;
       }
-      int leaseMillis = SlewedClocks.getMaxLeaseMillis(worker, task);
+      Lease lease = getLease(worker, task);
       if (worker.worker().getDeclaredOff()) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.WORKER_REMOVED).build());
-      } else if (deadlines.checkLease(
-          getLosses(), proposed.getState().getRenewalSequence(task), leaseMillis)) {
+      } else if (deadlines.checkLease(getLosses(), lease)) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.LOST).build());
-        getLosses().addProof(leaseMillis, proof, transaction);
+        getLosses().addProof(lease, proof, transaction);
       }
     }
     JobState job = proposed.getState().findJob(assigned.jobName());

@@ -32,7 +32,7 @@ public final class Capabilities {
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
   public static final String RAW_CLOCK = "raw_clock";
 
-  /** The supervisor extends leases on the voters' promises. No job requires it. */
+  /** The supervisor counts the voters' promises, and enforces start leases. No job requires it. */
   public static final String PROMISES = "promises";
 
   // In a capability, each of these is followed by a dot and a name.

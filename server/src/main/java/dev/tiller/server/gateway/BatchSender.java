@@ -227,18 +227,17 @@ final class BatchSender {
               inFlightCount--;
               listener.onBatchApplied(renewals, sequence, expired);
               if (!expired) {
-                reportRequests.forEach(BatchSender::confirmReports);
+                reportRequests.forEach(this::confirmReports);
               }
               flush();
             }));
   }
 
-  private static void confirmReports(ReportRequest request) {
-    request
-        .session()
-        .sendMessage(
-            GatewayMessage.newBuilder()
-                .setReportsApplied(ReportsApplied.newBuilder().setRequestId(request.requestId())));
+  private void confirmReports(ReportRequest request) {
+    Session session = request.session();
+    ReportsApplied.Builder answer = ReportsApplied.newBuilder().setRequestId(request.requestId());
+    session.unconfirmedTasks.confirmTasks(session, stateSupplier.get(), answer);
+    session.sendMessage(GatewayMessage.newBuilder().setReportsApplied(answer));
   }
 
   /** Returns the weight that was added. */

@@ -302,6 +302,7 @@ final class GatewayShard {
 
   private void handleReports(Session session, TaskReports reports) {
     session.reportRequestId = reports.getRequestId();
+    session.unconfirmedTasks.addTasks(reports);
     if (reports.hasPosition()) {
       session.assignments.recordPosition(reports.getPosition());
     }

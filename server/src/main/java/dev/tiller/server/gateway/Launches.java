@@ -61,6 +61,7 @@ final class Launches {
             volumeId != 0 && volumeId != task.getId() && !slot.getVolume().getCreationPending())
         .setNamespaceCreationId(state.getNamespaces().getCreationId(jobName))
         .addAllPorts(task.getPortsList())
+        .setStartLeaseMs(task.getStartLeaseMs())
         .setReportsCheckFailures(
             spec.getTask().hasHealthCheck()
                 && spec.getType() != JobType.BATCH

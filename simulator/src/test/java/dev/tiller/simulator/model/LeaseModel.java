@@ -87,6 +87,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
   private static final int CONFIRMED = 2;
   private static final int OVERDUE = 3;
   private static final int ENDED = 4;
+  private static final int WAITING_CONFIRMED = 5;
 
   // Values of MESSAGE_STAGE.
   private static final int SENT = 1;
@@ -267,15 +268,20 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
             || (isPromised && !rules.contains(START_ONLY_UNDER_GRANT)))) {
       int startedPhase = bounds.startLease() > 0 ? UNCONFIRMED : CONFIRMED;
       search.addStep("start", task, state.copyState().set(PHASE, task, startedPhase));
+    } else if (phase == WAITING_CONFIRMED && state.get(GRANT_AGE) < bounds.leases().get(task)) {
+      search.addStep("start confirmed task", task, state.copyState().set(PHASE, task, CONFIRMED));
     } else if (phase == OVERDUE && isPromised) {
       search.addStep("extend overdue task", task, state.copyState().set(PHASE, task, CONFIRMED));
-    } else if (phase == UNCONFIRMED) {
+    }
+    // The agent may report a task that still waits.
+    if (phase == UNCONFIRMED || (phase == WAITING && bounds.startLease() > 0)) {
+      int confirmedPhase = phase == WAITING ? WAITING_CONFIRMED : CONFIRMED;
       int startRecord = state.get(START_RECORD, task);
       if (startRecord == UNRECORDED && state.get(RECORD, task) == ASSIGNED) {
         search.addStep("commit start", task, state.copyState().set(START_RECORD, task, RECORDED));
       }
       if (startRecord != UNRECORDED || !rules.contains(CONFIRM_ONLY_COMMITTED_START)) {
-        search.addStep("confirm start", task, state.copyState().set(PHASE, task, CONFIRMED));
+        search.addStep("confirm start", task, state.copyState().set(PHASE, task, confirmedPhase));
       }
     }
   }
@@ -416,8 +422,10 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     if (proof == LEASE_EXPIRED && isCleared(state)) {
       search.addStep("commit loss", task, state.copyState().set(RECORD, task, REPLACEABLE));
     } else if (proof == START_LEASE_EXPIRED
-        && (isCleared(state) || !rules.contains(CLEAR_BEFORE_REFILL))) {
-      // A start that was recorded after the round began is confirmed too late to save the task.
+        && (isCleared(state) || !rules.contains(CLEAR_BEFORE_REFILL))
+        && !(state.get(START_RECORD, task) == RECORDED
+            && rules.contains(REFILL_ONLY_UNRECORDED_START)
+            && rules.contains(REJECT_REFILL_AFTER_REPORT))) {
       search.addStep("commit refill", task, state.copyState().set(RECORD, task, REPLACEABLE));
     }
   }

@@ -212,7 +212,10 @@ public final class TaskReports {
           && !Slots.isStarted(task)
           && report.getReportNumber() > task.getReportNumber()) {
         Task.Builder preparing =
-            task.toBuilder().setActivity(detail).setReportNumber(report.getReportNumber());
+            task.toBuilder()
+                .clearStartLeaseMs()
+                .setActivity(detail)
+                .setReportNumber(report.getReportNumber());
         changes.slots.put(slot.getIndex(), slot.toBuilder().setTask(preparing).build());
       }
     } else if (task.getId() == slot.getTask().getId()
@@ -223,6 +226,7 @@ public final class TaskReports {
       }
       Task.Builder started =
           task.toBuilder()
+              .clearStartLeaseMs()
               .clearActivity()
               .setHealthy(report.getHealthy())
               .setCheckFailureValue(report.getCheckFailureValue())

@@ -4,6 +4,7 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.fairness.FairQueue;
+import dev.tiller.core.state.JobState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +22,12 @@ public final class SharedJobQueue implements JobQueue {
   private static final int MAX_WAKE_UPS_PER_STEP = 512;
 
   /** A job that waits for a pass. Its handler calls {@link #markClean} first. */
-  public record DirtyJob(String name, Lane lane) implements WorkQueue.Item {
+  public record DirtyJob(String name, Lane lane, int priority) implements WorkQueue.Item {
+    @Override
+    public int getPriority() {
+      return priority;
+    }
+
     @Override
     public Lane getKind() {
       return lane;
@@ -114,7 +120,7 @@ public final class SharedJobQueue implements JobQueue {
         lane == null
             ? positionsByJob.remove(jobName)
             : positionsByJob.put(
-                jobName, new Position(lane, work.addItem(jobName, new DirtyJob(jobName, lane))));
+                jobName, new Position(lane, work.addItem(jobName, createItem(jobName, lane))));
     if (previous != null) {
       work.removeEntry(previous.entry());
       sizesByLane.remove(previous.lane());
@@ -122,6 +128,13 @@ public final class SharedJobQueue implements JobQueue {
     if (lane != null) {
       sizesByLane.add(lane);
     }
+  }
+
+  /** The tasks of lost and draining workers are replaced in the order of their jobs' priorities. */
+  private DirtyJob createItem(String jobName, Lane lane) {
+    JobState job = lane == Lane.WORKERS ? proposed.getState().findVisibleJob(jobName) : null;
+    return new DirtyJob(
+        jobName, lane, job == null ? WorkQueue.NO_PRIORITY : job.getSpec().getPriority());
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.tiller.core.controller.queue;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.fairness.FairQueue;
@@ -24,6 +26,8 @@ public final class WorkQueue {
   /** About the backlog that a deploy wave builds during one pause of the collector. */
   private static final int MAX_CREDIT = 5 * Work.MILLISECOND;
 
+  public static final int NO_PRIORITY = -1;
+
   /** One step. */
   public interface Item {
     /** Within a flow, kinds take turns, and the items of one kind keep their order. */
@@ -34,6 +38,11 @@ public final class WorkQueue {
     /** An item that is not ready holds back the others of its kind and flow. */
     default boolean isReady() {
       return true;
+    }
+
+    /** An item with a priority waits for all items with a higher one, in every flow. */
+    default int getPriority() {
+      return NO_PRIORITY;
     }
 
     /** Returns false for a job's step that the cluster caused, and pays for. */
@@ -51,10 +60,14 @@ public final class WorkQueue {
   /** An item, and when it was queued. */
   public record Queued(Item item, long sinceNanos) {}
 
+  private record RankedKind(Enum<?> kind, int priority) {}
+
   private final ProposedState proposed;
   private final ShareMeters meters;
   private final FairQueue<Queued> queue;
   private final Multiset<Flow> smallStepFlows = HashMultiset.create();
+  private final SortedMultiset<Integer> priorities = TreeMultiset.create();
+  private int runningPriority = NO_PRIORITY;
   private long transferredCost;
   private long reservedCost;
 
@@ -78,8 +91,12 @@ public final class WorkQueue {
     if (!item.isBulk()) {
       smallStepFlows.add(flow);
     }
-    return queue.addItem(
-        flow, item.getKind(), new Queued(item, proposed.getNowNanos()), item.isBulk());
+    Object subject = item.getKind();
+    if (item.getPriority() != NO_PRIORITY) {
+      priorities.add(item.getPriority());
+      subject = new RankedKind(item.getKind(), item.getPriority());
+    }
+    return queue.addItem(flow, subject, new Queued(item, proposed.getNowNanos()), item.isBulk());
   }
 
   public void addTask(Flow flow, Task task) {
@@ -87,9 +104,25 @@ public final class WorkQueue {
   }
 
   public void removeEntry(FairQueue.Entry<Queued> entry) {
-    if (queue.removeEntry(entry) && !entry.getItem().item().isBulk()) {
+    if (queue.removeEntry(entry)) {
+      recordRemoval(entry);
+    }
+  }
+
+  private void recordRemoval(FairQueue.Entry<Queued> entry) {
+    Item item = entry.getItem().item();
+    if (!item.isBulk()) {
       smallStepFlows.remove(entry.getFlow());
     }
+    if (item.getPriority() != NO_PRIORITY) {
+      priorities.remove(item.getPriority());
+    }
+  }
+
+  private boolean isEligible(Item item) {
+    return item.isReady()
+        && (item.getPriority() == NO_PRIORITY
+            || item.getPriority() == priorities.elementSet().last());
   }
 
   /** Returns how many small steps for the jobs of {@code flow} wait. */
@@ -100,16 +133,23 @@ public final class WorkQueue {
   /** The caller takes the step, and then calls {@link #chargeEntry}. */
   public FairQueue.@Nullable Entry<Queued> pollEntry(boolean acceptsBulk) {
     FairQueue.Entry<Queued> entry =
-        queue.pollEligibleItem(acceptsBulk, queued -> queued.item().isReady());
+        queue.pollEligibleItem(acceptsBulk, queued -> isEligible(queued.item()));
     if (entry != null && !(entry.getItem().item() instanceof Task)) {
-      if (!entry.getItem().item().isBulk()) {
-        smallStepFlows.remove(entry.getFlow());
-      }
+      recordRemoval(entry);
       meters
           .getMeter(Resource.SCHEDULING, entry.getFlow())
           .recordWait(proposed.getNowNanos() - entry.getItem().sinceNanos());
     }
     return entry;
+  }
+
+  /** Returns the priority of the item that is running, which the items that it causes inherit. */
+  public int getRunningPriority() {
+    return runningPriority;
+  }
+
+  public void setRunningPriority(int priority) {
+    runningPriority = priority;
   }
 
   public void chargeEntry(FairQueue.Entry<Queued> entry, long cost) {

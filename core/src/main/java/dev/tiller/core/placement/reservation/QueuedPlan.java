@@ -1,5 +1,6 @@
 package dev.tiller.core.placement.reservation;
 
+import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.model.Plan;
 import dev.tiller.core.placement.WaitingJob;
 
@@ -20,8 +21,11 @@ public final class QueuedPlan implements PlacementStep {
   public int appliedCount;
 
   private final Kind kind;
+  private final int priority;
 
-  public QueuedPlan(WaitingJob job, Plan plan, boolean background) {
+  /** A plan with a {@code priority} replaces the tasks of a worker, at the cluster's expense. */
+  public QueuedPlan(WaitingJob job, Plan plan, boolean background, int priority) {
+    this.priority = priority;
     this.job = job;
     this.plan = plan;
     if (job.isBulk() && plan.getWorkerIdsCount() > PLACEMENTS_PER_UNIT) {
@@ -34,6 +38,16 @@ public final class QueuedPlan implements PlacementStep {
   @Override
   public Enum<?> getKind() {
     return kind;
+  }
+
+  @Override
+  public int getPriority() {
+    return priority;
+  }
+
+  @Override
+  public boolean isCausedByFlow() {
+    return priority == WorkQueue.NO_PRIORITY;
   }
 
   @Override

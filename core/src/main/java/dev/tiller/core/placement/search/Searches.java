@@ -107,7 +107,9 @@ public final class Searches {
     job.excludesClaimedWorkers = claimChecks.prepareSearch(job, evaluation);
     boolean hasConflicts = !job.conflictingWorkerIds.isEmpty();
     counters.repeatedEvaluations.add(hasConflicts ? 1 : 0);
-    Consumer<Plan> onPlan = plan -> work.addItem(job.name, new QueuedPlan(job, plan, background));
+    int priority = work.getRunningPriority();
+    Consumer<Plan> onPlan =
+        plan -> work.addItem(job.name, new QueuedPlan(job, plan, background, priority));
     Plan answer = earlyPlans.takePlan(evaluation);
     long evaluationId;
     if (answer == null) {

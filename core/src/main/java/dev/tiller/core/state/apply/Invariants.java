@@ -58,6 +58,8 @@ final class Invariants {
       } else if (newTask.getWorkerId() != oldTask.getWorkerId()
           || newTask.getIncarnation() != oldTask.getIncarnation()
           || newTask.getLeaseMs() != oldTask.getLeaseMs()
+          || (newTask.getStartLeaseMs() != 0
+              && newTask.getStartLeaseMs() != oldTask.getStartLeaseMs())
           || (Slots.isStopping(oldTask) && !Slots.isStopping(newTask))) {
         throw new InvariantViolationException(
             "taskId=%d changes its worker or lease, or its stop is revoked", oldTask.getId());
@@ -78,12 +80,10 @@ final class Invariants {
           "taskId=%d is removed, but neither reported stopped nor recorded lost", task.getId());
     }
     if (reason == StopReason.LOST) {
+      boolean isUnconfirmed = Slots.isUnconfirmed(task, state.getClusterInfo());
+      int leaseMillis = isUnconfirmed ? task.getStartLeaseMs() : task.getLeaseMs();
       checkExpiry(
-          state,
-          transaction,
-          task.getWorkerId(),
-          state.getRenewalSequence(task),
-          task.getLeaseMs());
+          state, transaction, task.getWorkerId(), state.getRenewalSequence(task), leaseMillis);
       checkClearance(state, transaction, task);
     }
   }
