@@ -164,6 +164,8 @@ and a voter promise, at any time, so none needed a new search.
 - A restarted server closed the connections of enrolled workers, because its state lacked their keys. Now the certificate alone suffices for promises while the server does not serve.
   Its other messages wait (`DeferredMessages`), since a second handshake of the whole fleet would fall into the few seconds between the last promise and the first grant.
 - `PromiseTest.taskOnPromisesIsReplacedOnlyAfterThePromisesHaveEnded` failed at first: a worker whose connections were all silent did not adopt a connection to a server that was not serving. It now replaces a silent standby with it.
+- N1010: an agent that restarted on promises did not know when they would end, took its tasks for lost, and waited for a silent server without haste. With a random server silent and a random agent restarting
+  in each of 12 rounds, 30 of 100 seeds lost a lease. The test's own seed passed. The supervisor now tells a new agent the end of the promises.
 - A worker on promises seeks no other primary. It would otherwise open a connection every few seconds, for up to an hour.
 
 **Results.** The simulator's random schedules stall all disks, restart all servers without their state, and give a worker promises while the leader has a quorum. `FloorChecker` checks every clearance.

@@ -126,6 +126,26 @@ class PromiseTest extends DirectedTest {
     assertTasksContinue();
   }
 
+  /** The new agent must know how little time remains, or it waits too long for a silent server. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void agentThatRestartsOnPromisesPassesOverASilentServer(int silentServerId) {
+    startTasks(3);
+    Runnable resume = faults.stallAllDisks();
+    cluster.runFor(30 * SECOND);
+    Runnable heal = faults.isolateHost(cluster.getServer(silentServerId).hostId);
+    for (Machine machine : cluster.machines) {
+      machine.crashAgent();
+    }
+    cluster.runFor(3 * SECOND);
+    cluster.machines.forEach(Machine::start);
+    cluster.runFor(20 * SECOND);
+
+    heal.run();
+    resume.run();
+    assertTasksContinue();
+  }
+
   @Test
   void workersOnPromisesOpenNoFurtherConnections() {
     startTasks(5);

@@ -260,7 +260,8 @@ class StartLeaseTest extends DirectedTest {
     execute(Jobs.putJob(Jobs.createService("service", 1)));
     awaitRunning("service", 1, SECOND);
     cluster.runFor(3 * SECOND);
-    Runnable heal = faults.impairPackets(faults.getServerIds(), listMachineIds(), 0, SECOND);
+    Runnable heal =
+        faults.impairPackets(faults.getServerIds(), listMachineIds(), 0, 1_500 * MILLISECOND);
     cluster.runFor(20 * SECOND);
 
     machine.dropsMessage = _ -> false;

@@ -47,7 +47,7 @@ final class PromiseRequester {
     long nowNanos = loop.readRawNanos();
     this.terms = driver.getPromiseTerms();
     this.leaseStartNanos = driver.findLeaseStartNanos().orElse(nowNanos);
-    this.promisedUntilNanos = nowNanos;
+    this.promisedUntilNanos = driver.getPromisedUntilNanos();
     this.requestedNanos = nowNanos - REQUEST_INTERVAL_NANOS;
   }
 

@@ -53,6 +53,12 @@ public interface Driver {
   /** Returns the latest time that an earlier agent passed to {@link #extendLeases}, if known. */
   OptionalLong findLeaseStartNanos();
 
+  /**
+   * Returns the latest time that an earlier agent passed to {@link #extendOnPromises}, or a past
+   * one.
+   */
+  long getPromisedUntilNanos();
+
   /** Returns the terms that came with {@link #findLeaseStartNanos}. */
   PromiseTerms getPromiseTerms();
 

@@ -126,6 +126,11 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
+  public long getPromisedUntilNanos() {
+    return promisedUntilNanos;
+  }
+
+  @Override
   public PromiseTerms getPromiseTerms() {
     return promiseTerms;
   }

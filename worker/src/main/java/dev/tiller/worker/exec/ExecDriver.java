@@ -304,6 +304,11 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   @Override
+  public long getPromisedUntilNanos() {
+    return attached.getPromisedUntilNanos();
+  }
+
+  @Override
   public PromiseTerms getPromiseTerms() {
     return attached.getPromiseTerms();
   }

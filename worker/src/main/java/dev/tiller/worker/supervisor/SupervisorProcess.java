@@ -293,6 +293,7 @@ public final class SupervisorProcess implements TaskRuntime {
             .setVersion(VERSION)
             .setCaPublicKey(caPublicKey)
             .setPromiseTerms(tasks.getPromiseTerms())
+            .setPromisedUntilNanos(tasks.getPromisedUntilNanos())
             .addAllFeatures(Capabilities.FEATURES);
     tasks.findLeaseStartNanos().ifPresent(attached::setLeaseStartNanos);
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));
