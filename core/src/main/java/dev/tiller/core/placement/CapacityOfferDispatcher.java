@@ -8,14 +8,15 @@ import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.reservation.PendingOffers;
 import dev.tiller.core.placement.reservation.VacatedWorkers;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.WorkerUsage;
 import dev.tiller.core.state.collections.IntTrie;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,20 +94,35 @@ final class CapacityOfferDispatcher {
   @SuppressWarnings("ReferenceEquality")
   void pollChanges() {
     IntTrie<WorkerState> workers = proposed.getState().getWorkers();
+    if (workers != seenWorkers) {
+      recordChanges(WorkerChanges.compareWorkers(seenWorkers, workers));
+    }
+  }
+
+  /** Returns the comparison that {@link #pollChanges} would make now, for any thread to run. */
+  Supplier<WorkerChanges> prepareComparison() {
     IntTrie<WorkerState> oldWorkers = seenWorkers;
-    if (workers != oldWorkers) {
-      seenWorkers = workers;
+    IntTrie<WorkerState> workers = proposed.getState().getWorkers();
+    return () -> WorkerChanges.compareWorkers(oldWorkers, workers);
+  }
+
+  /** Does nothing if {@link #pollChanges} has seen these changes meanwhile. */
+  @SuppressWarnings("ReferenceEquality")
+  void recordChanges(WorkerChanges changes) {
+    if (changes.oldWorkers() == seenWorkers) {
+      seenWorkers = changes.workers();
       long workLimit = proposed.getWork() + MAX_MATCH_WORK_PER_UNIT;
-      workers.forEachChangedKey(
-          oldWorkers, id -> recordChange(id, oldWorkers.get(id), workers.get(id), workLimit));
+      changes.changes().forEach(change -> recordChange(change, workLimit));
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void recordChange(
-      int workerId, @Nullable WorkerState old, @Nullable WorkerState worker, long workLimit) {
+  private void recordChange(WorkerChanges.Change change, long workLimit) {
     proposed.addWork(2);
-    boolean hasFreed = old != null && worker != null && hasFreedCapacity(old, worker);
+    int workerId = change.workerId();
+    WorkerState old = change.old();
+    WorkerState worker = change.worker();
+    boolean hasFreed = change.hasFreed();
     holds.recordChange(workerId, old, worker, hasFreed);
     boolean hasNewRecord = old == null || worker == null || old.worker() != worker.worker();
     if (hasNewRecord) {
@@ -120,8 +136,8 @@ final class CapacityOfferDispatcher {
     if (worker == null && offers.containsWorker(workerId)) {
       offers.removeWorker(workerId);
     }
-    if (old != null && (worker == null || hasFreed) && waitingJobs.hasSystemJobs()) {
-      recordVacatedSystemSlots(old, worker);
+    if (waitingJobs.hasSystemJobs()) {
+      recordVacatedSystemSlots(change);
     }
     if (worker == null || !(hasNewRecord || hasFreed)) {
       return;
@@ -133,9 +149,7 @@ final class CapacityOfferDispatcher {
     if (blockedJobs.isEmpty()) {
       return;
     }
-    if (old != null && hasFreed) {
-      vacatedWorkers.recordChange(old, worker);
-    }
+    change.vacatedSlots().forEach(vacated -> vacatedWorkers.recordVacatedSlot(workerId, vacated));
     if (hasNewInfo && !blockedJobs.matchWorker(worker, workLimit)) {
       classifier.requestMatch(workerId);
     }
@@ -146,29 +160,15 @@ final class CapacityOfferDispatcher {
    * A system job's slot index is a worker's id. After a change of the job's type, the slot may have
    * a task on another worker, whose end makes the unchanged worker of that id usable for the job.
    */
-  private void recordVacatedSystemSlots(WorkerState old, @Nullable WorkerState worker) {
-    WorkerState current = worker == null ? WorkerState.createIdle(old.worker(), 0) : worker;
-    current.forEachChangedTask(
-        old,
-        (_, jobName, oldSlot, newSlot) -> {
-          if (oldSlot != null
-              && newSlot == null
-              && oldSlot.getIndex() != old.id()
-              && waitingJobs.isSystemJob(jobName)) {
-            proposed.addWork(2);
-            improvementSequences.putAndMoveToLast(oldSlot.getIndex(), proposed.getSequence());
-            offers.addWorker(oldSlot.getIndex());
-          }
-        });
-  }
-
-  private static boolean hasFreedCapacity(WorkerState old, WorkerState worker) {
-    WorkerUsage freed = old.usage().minus(worker.usage());
-    return freed.cpuMillis() > 0
-        || freed.memoryMib() > 0
-        || freed.portCount() > 0
-        || worker.hasFreedPort(old)
-        || old.getSlotCount() > worker.getSlotCount();
+  private void recordVacatedSystemSlots(WorkerChanges.Change change) {
+    for (AssignedSlot vacated : change.vacatedSlots()) {
+      int index = vacated.slot().getIndex();
+      if (index != change.workerId() && waitingJobs.isSystemJob(vacated.jobName())) {
+        proposed.addWork(2);
+        improvementSequences.putAndMoveToLast(index, proposed.getSequence());
+        offers.addWorker(index);
+      }
+    }
   }
 
   void enqueueWorkers(BitSet workerIds) {

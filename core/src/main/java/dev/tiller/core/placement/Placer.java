@@ -23,10 +23,10 @@ import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Finds workers for the slots that reconciliation leaves without one. Planners do every search;
@@ -131,6 +131,16 @@ public final class Placer {
     return true;
   }
 
+  /** Returns a computation, for any thread, whose result spares the next poll its comparison. */
+  public Supplier<WorkerChanges> prepareWorkerComparison() {
+    return offerDispatcher.prepareComparison();
+  }
+
+  public boolean recordWorkerChanges(WorkerChanges changes) {
+    offerDispatcher.recordChanges(changes);
+    return true;
+  }
+
   public boolean takeStep(PlacementStep step) {
     switch (step) {
       case QueuedPlan plan -> applyPlan(plan);
@@ -189,22 +199,15 @@ public final class Placer {
   }
 
   /**
-   * Adds the plan's workers to {@code requestedIds}, which has those of the round's earlier plans.
-   * Returns whether the plan has all of them to itself, so that a partition may check it.
+   * Returns whether a partition may check the plan, provided that no other plan of the round has
+   * one of its workers.
    */
-  public boolean grantWorkers(QueuedPlan queued, IntSet requestedIds) {
-    if (!Searches.isAwaited(queued.job, queued.plan)) {
-      return false;
-    }
+  public boolean mayGrantWorkers(QueuedPlan queued) {
     int priority = Ranks.getPriority(queued.job.rank);
-    boolean isGranted = isPartitionable(queued);
-    for (int index = 0; index < queued.plan.getWorkerIdsCount(); index++) {
-      int workerId = queued.plan.getWorkerIds(index);
-      isGranted &= !requestedIds.contains(workerId);
-      isGranted &= !vacatedWorkers.hasJobAbove(workerId, priority);
-    }
-    requestedIds.addAll(queued.plan.getWorkerIdsList());
-    return isGranted;
+    return Searches.isAwaited(queued.job, queued.plan)
+        && isPartitionable(queued)
+        && queued.plan.getWorkerIdsList().stream()
+            .noneMatch(workerId -> vacatedWorkers.hasJobAbove(workerId, priority));
   }
 
   /** Returns whether one step may check all of the plan. It only reads. */

@@ -8,6 +8,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.placement.WorkerChanges;
 import dev.tiller.core.state.JobPartitions;
 import dev.tiller.core.state.apply.ForkedState;
 import dev.tiller.core.state.apply.PendingHashes;
@@ -19,12 +20,16 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a round's steps in their partitions, joins those, and makes the calls that they deferred.
  */
 final class ForkJoinRound {
+  /** The steps' estimates are low, and leave out the passes that they cause. */
+  private static final int COST_PER_MICROSECOND = 6;
+
   private static final Comparator<JobStep> TURN_ORDER =
       Comparator.comparingLong(step -> step.number);
   private static final Comparator<JobStep> OUTCOME_ORDER =
@@ -37,6 +42,8 @@ final class ForkJoinRound {
   private final StepCosts costs;
   private final Partition[] partitions = new Partition[JobPartitions.COUNT];
   private final ProposedFork recordFork;
+  // Of the current round's steps, on one thread.
+  private long estimatedMicros;
 
   ForkJoinRound(
       SharedComponents shared, ListMapper mapper, KeyRetention keyRetention, StepCosts costs) {
@@ -59,6 +66,8 @@ final class ForkJoinRound {
     List<JobStep> steps = assignSteps(reports, turns);
     List<Partition> active =
         Arrays.stream(partitions).filter(partition -> partition.getEstimatedCost() > 0).toList();
+    estimatedMicros =
+        active.stream().mapToLong(Partition::getEstimatedCost).sum() / COST_PER_MICROSECOND;
     try {
       proposed.decideInForks((forked, hashes) -> runAndJoin(forked, hashes, active));
     } catch (RuntimeException _) {
@@ -88,10 +97,9 @@ final class ForkJoinRound {
       }
     }
     finished.sort(OUTCOME_ORDER);
-    finished.forEach(this::finishStep);
+    finishSteps(finished);
     active.forEach(Partition::endRound);
     shared.counters().partitionedSteps.add(finished.size());
-    shared.counters().repeatedSteps.add(unfinished.size());
     return unfinished;
   }
 
@@ -109,7 +117,7 @@ final class ForkJoinRound {
     IntSet requestedWorkerIds = new IntOpenHashSet();
     for (JobStep step : turns) {
       if (step instanceof PlanStep plan
-          && !shared.placer().grantWorkers(plan.queued, requestedWorkerIds)) {
+          && !plan.requestWorkers(shared.placer(), requestedWorkerIds)) {
         // No later step of the job depends on its plan.
         continue;
       }
@@ -133,7 +141,7 @@ final class ForkJoinRound {
     }
     List<Partition> byCost = new ArrayList<>(active);
     byCost.sort(Comparator.comparingLong(Partition::getEstimatedCost).reversed());
-    mapper.forEach(byCost, Partition::runSteps);
+    mapper.sizeForWork(estimatedMicros).forEach(byCost, Partition::runSteps);
     return forked.join(
         mapper,
         hashes,
@@ -144,6 +152,20 @@ final class ForkJoinRound {
               stateFork.getState().getAuditLog().openRecords().size()
                   - proposed.getState().getAuditLog().openRecords().size());
         });
+  }
+
+  /** Another thread compares the joined workers meanwhile, which reads only immutable states. */
+  private void finishSteps(List<JobStep> finished) {
+    Supplier<WorkerChanges> comparison = shared.placer().prepareWorkerComparison();
+    var changes = new WorkerChanges[1];
+    mapper
+        .sizeForWork(estimatedMicros / 8)
+        .runAll(() -> finished.forEach(this::finishStep), () -> changes[0] = comparison.get());
+    var _ =
+        shared
+            .steps()
+            .runStep(
+                StepKind.WORKER_CHANGES, () -> shared.placer().recordWorkerChanges(changes[0]));
   }
 
   private void finishStep(JobStep step) {

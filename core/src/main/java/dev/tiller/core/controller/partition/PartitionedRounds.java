@@ -32,7 +32,7 @@ import java.util.function.Consumer;
  */
 public final class PartitionedRounds {
   /** Fewer steps take less time serially than other threads take to wake and join. */
-  public static final int DEFAULT_MIN_COST = Work.MILLISECOND * 2 / 3;
+  public static final int DEFAULT_MIN_COST = Work.MILLISECOND * 3 / 2;
 
   /** By the steps' low estimates. On several threads, such a round takes a few milliseconds. */
   private static final int MAX_COST = 8 * Work.MILLISECOND;
@@ -213,22 +213,30 @@ public final class PartitionedRounds {
    */
   public void runSteps(BooleanSupplier mayContinue, Runnable handleWorkerChanges) {
     List<JobStep> steps = turns;
-    // A step that is collected while others wait must not overtake one of its job.
-    if (turnCost + getReportCost() > minCost && (steps.isEmpty() || serialSteps.isEmpty())) {
+    // A command that is collected while others wait must not overtake one of its job.
+    boolean isPartitioned =
+        turnCost + getReportCost() > minCost
+            && (serialSteps.isEmpty() || steps.stream().noneMatch(CommandStep.class::isInstance));
+    if (isPartitioned) {
       handleWorkerChanges.run();
       var _ = shared.steps().runStep(StepKind.WORKER_CHANGES, shared.placer()::pollWorkerChanges);
       steps = forkJoin.runRound(reports, turns);
     } else if (!reports.batch.isEmpty()) {
       steps.addFirst(reports);
     }
+    clearTurns();
     for (JobStep step : steps) {
       if (step instanceof ReportStep) {
+        shared.counters().repeatedSteps.add(isPartitioned ? 1 : 0);
         step.runSerially(shared);
+      } else if (isPartitioned && step instanceof PlanStep plan && plan.awaitsNextRound()) {
+        turns.add(plan);
+        turnCost += plan.estimatedCost;
       } else {
+        shared.counters().repeatedSteps.add(isPartitioned ? 1 : 0);
         serialSteps.add(step);
       }
     }
-    clearTurns();
 
     long startWork = proposed.getWork();
     while (!serialSteps.isEmpty()

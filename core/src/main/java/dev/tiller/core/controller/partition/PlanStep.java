@@ -2,8 +2,10 @@ package dev.tiller.core.controller.partition;
 
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.placement.Placer;
 import dev.tiller.core.placement.WorkerRequest;
 import dev.tiller.core.placement.reservation.QueuedPlan;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /** The check of a small plan, which starts its job's tasks on the workers that it is granted. */
@@ -11,7 +13,9 @@ final class PlanStep extends JobStep {
   private static final int COST = 100;
   private static final int COST_PER_TASK = 60;
 
-  final QueuedPlan queued;
+  private final QueuedPlan queued;
+  private int conflictCount;
+  private boolean awaitsNextRound;
 
   PlanStep(QueuedPlan queued, Flow flow) {
     super(
@@ -22,6 +26,24 @@ final class PlanStep extends JobStep {
             + COST_PER_TASK
                 * Math.min(queued.plan.getWorkerIdsCount(), QueuedPlan.PLACEMENTS_PER_UNIT));
     this.queued = queued;
+  }
+
+  /**
+   * Adds the plan's workers to {@code requestedIds}, which has those of the round's earlier plans.
+   * Returns whether the plan has all of them to itself, so that its partition may check it.
+   */
+  boolean requestWorkers(Placer placer, IntSet requestedIds) {
+    List<Integer> workerIds = queued.plan.getWorkerIdsList();
+    boolean isFirst = workerIds.stream().mapToInt(id -> id).noneMatch(requestedIds::contains);
+    requestedIds.addAll(workerIds);
+    boolean mayGrant = placer.mayGrantWorkers(queued);
+    awaitsNextRound = mayGrant && !isFirst && ++conflictCount == 1;
+    return mayGrant && isFirst;
+  }
+
+  /** After its first conflict, a plan is among the first of the next round instead of serial. */
+  boolean awaitsNextRound() {
+    return awaitsNextRound;
   }
 
   @Override

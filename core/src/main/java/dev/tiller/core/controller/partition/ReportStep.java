@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportStep extends JobStep {
   static final int COST_PER_REPORT = 80;
 
-  /** The search for these workers' tasks takes about as long as a thread takes to wake. */
+  private static final long MICROS_PER_SEARCH = 1;
   private static final int WORKERS_PER_GROUP = 48;
 
   /** {@code report} has one task's report. */
@@ -48,7 +48,8 @@ final class ReportStep extends JobStep {
   @Nullable ReportStep[] splitByPartition(ClusterState state, ListMapper mapper) {
     @Nullable ReportStep[] parts = new ReportStep[JobPartitions.COUNT];
     List<List<WorkerReports>> groups = Lists.partition(batch, WORKERS_PER_GROUP);
-    for (List<Routed> routed : mapper.mapAll(groups, group -> routeReports(state, group))) {
+    ListMapper sized = mapper.sizeForWork(reportCount * MICROS_PER_SEARCH);
+    for (List<Routed> routed : sized.mapAll(groups, group -> routeReports(state, group))) {
       for (Routed each : routed) {
         ReportStep part = parts[each.partition()];
         if (part == null) {

@@ -3,8 +3,8 @@ package dev.tiller.core.placement.reservation;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -22,24 +22,17 @@ public final class VacatedWorkers {
     this.proposed = proposed;
   }
 
-  /** {@code worker} has freed capacity since {@code old}. */
-  public void recordChange(WorkerState old, WorkerState worker) {
-    worker.forEachChangedTask(
-        old,
-        (_, jobName, oldSlot, newSlot) -> {
-          if (oldSlot == null
-              || newSlot != null
-              || oldSlot.getTask().getStopReason() != StopReason.UPDATED) {
-            return;
-          }
-          JobState job = proposed.getState().findVisibleJob(jobName);
-          if (job != null
-              && !Fit.coversDemand(
-                  WorkerUsage.ofSlot(oldSlot),
-                  Fit.getDemand(job.getSpec().getTask().getResources()))) {
-            jobNamesByWorker.put(worker.id(), jobName);
-          }
-        });
+  public void recordVacatedSlot(int workerId, AssignedSlot vacated) {
+    if (vacated.slot().getTask().getStopReason() != StopReason.UPDATED) {
+      return;
+    }
+    JobState job = proposed.getState().findVisibleJob(vacated.jobName());
+    if (job != null
+        && !Fit.coversDemand(
+            WorkerUsage.ofSlot(vacated.slot()),
+            Fit.getDemand(job.getSpec().getTask().getResources()))) {
+      jobNamesByWorker.put(workerId, vacated.jobName());
+    }
   }
 
   /**
