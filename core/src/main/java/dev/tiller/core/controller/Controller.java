@@ -165,7 +165,8 @@ public final class Controller {
     return partitions != null && partitions.isUndecided(key);
   }
 
-  private void decideSerially(SubmittedCommand submitted) {
+  /** Decides at once. That keeps the order of commands only if its key already has a record. */
+  public void decideSerially(SubmittedCommand submitted) {
     int startBytes = proposed.getEntryBytes();
     CommandResult result =
         decideCommand(

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's view: the state after everything that it has proposed, and the open entry. */
 public sealed class ProposedState permits ProposedFork {
   /** The controller stops adding to an entry of this size. One decision may exceed it. */
-  private static final int FULL_ENTRY_BYTES = 128 * 1024;
+  public static final int FULL_ENTRY_BYTES = 128 * 1024;
 
   /** Together with an entry that is almost full, this is within the log's limit of 4 MiB. */
   private static final int MAX_DECISION_BYTES = 3_500 * 1024;

@@ -104,7 +104,8 @@ final class CommandRounds {
         if (queued == null) {
           break;
         }
-        submitCommand(queued, byteCount -> recordBytes(flow, byteCount));
+        controller.submitCommand(
+            createSubmission(queued, byteCount -> recordBytes(flow, byteCount)));
       }
       if (userCommands.hasReadyCommand(flow)) {
         work.addTask(flow, this);
@@ -303,7 +304,7 @@ final class CommandRounds {
       if (queued == null) {
         break;
       }
-      submitCommand(queued, _ -> {});
+      controller.submitCommand(createSubmission(queued, _ -> {}));
     }
     userCommands.advanceTime(proposed.getNowNanos());
     boolean moreWork = controller.scheduleJobs();
@@ -313,7 +314,7 @@ final class CommandRounds {
 
   /**
    * OVERLOADED means "no effect", so a command whose earlier copy has had its turn gets that
-   * result. Returns whether there was such a command.
+   * result. Returns whether such a command awaits the next round.
    */
   private boolean answerRefusals() {
     boolean hasSubmitted = false;
@@ -321,32 +322,33 @@ final class CommandRounds {
         queued != null;
         queued = userCommands.pollRefusal()) {
       var key = queued.message().getCommand().getIdempotencyKey();
-      if (proposed.getState().findIdempotencyRecord(key) == null && !controller.isUndecided(key)) {
-        onDecided.accept(queued, OVERLOADED);
-      } else {
-        submitCommand(queued, _ -> {});
+      if (proposed.getState().findIdempotencyRecord(key) != null) {
+        controller.decideSerially(createSubmission(queued, _ -> {}));
+      } else if (controller.isUndecided(key)) {
+        controller.submitCommand(createSubmission(queued, _ -> {}));
         hasSubmitted = true;
+      } else {
+        onDecided.accept(queued, OVERLOADED);
       }
     }
     return hasSubmitted;
   }
 
   /** {@code onWritten} gets the bytes that the decision adds to the entry. */
-  private void submitCommand(QueuedCommand queued, IntConsumer onWritten) {
+  private SubmittedCommand createSubmission(QueuedCommand queued, IntConsumer onWritten) {
     ForwardedCommand message = queued.message();
-    controller.submitCommand(
-        new SubmittedCommand(
-            message.getCommand(),
-            queued.originId(),
-            message.getAcceptedSequence(),
-            () -> lateness.isLate(message, proposed.getNowNanos()),
-            (result, byteCount) -> {
-              if (message.hasEarlyPlan() && result.getCode() == CommandResult.Code.APPLIED) {
-                controller.addEarlyPlan(queued.originId(), message.getEarlyPlan());
-              }
-              Hop.DECIDED.recordCommand(message.getCommand());
-              onWritten.accept(byteCount);
-              onDecided.accept(queued, result);
-            }));
+    return new SubmittedCommand(
+        message.getCommand(),
+        queued.originId(),
+        message.getAcceptedSequence(),
+        () -> lateness.isLate(message, proposed.getNowNanos()),
+        (result, byteCount) -> {
+          if (message.hasEarlyPlan() && result.getCode() == CommandResult.Code.APPLIED) {
+            controller.addEarlyPlan(queued.originId(), message.getEarlyPlan());
+          }
+          Hop.DECIDED.recordCommand(message.getCommand());
+          onWritten.accept(byteCount);
+          onDecided.accept(queued, result);
+        });
   }
 }

@@ -22,8 +22,8 @@ final class EntryEncoder {
     this.onEncoded = onEncoded;
   }
 
-  void encodeProposal(Proposal proposal, int byteCount) {
-    if (byteCount < MIN_OFFLOADED_BYTES && offloadedCount.get() == 0) {
+  void encodeProposal(Proposal proposal) {
+    if (proposal.byteCount < MIN_OFFLOADED_BYTES && offloadedCount.get() == 0) {
       onEncoded.accept(proposal.encodeEntry());
       return;
     }

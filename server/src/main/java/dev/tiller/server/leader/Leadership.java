@@ -294,7 +294,7 @@ public final class Leadership {
     transferAnnouncer.announceIfDue(commandRounds.getLargeByteCount());
     mustPropose |= inFlight.isEmpty() && commandRounds.needsLatencyProbe();
     int limit = proposed.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
-    if (inFlight.size() < limit
+    if (countEntriesInFlight() < limit
         && (mustPropose || proposed.hasTransactions() || !decisionsByOrigin.isEmpty())
         && (proposed.isEntryFull() || entryPacer.tryAcquire(context.readNanos()))) {
       proposeEntry();
@@ -304,6 +304,15 @@ public final class Leadership {
     if (moreWork && !proposed.isEntryFull()) {
       roundTask.scheduleRun();
     }
+  }
+
+  /** A partitioned round may fill an entry several times, and then it counts as several. */
+  private int countEntriesInFlight() {
+    int count = 0;
+    for (Proposal proposal : inFlight) {
+      count += Math.max(1, proposal.byteCount / ProposedState.FULL_ENTRY_BYTES);
+    }
+    return count;
   }
 
   private boolean isAppliedByFollowers(long sequence) {
@@ -326,10 +335,10 @@ public final class Leadership {
     commandRounds.recordProposal();
     SealedEntry sealed = proposed.sealDraft();
     Entry entry = sealed.getDraft();
-    Proposal proposal = new Proposal(sealed, proposed.getState(), proposedNanos);
+    Proposal proposal = new Proposal(sealed, proposed.getState(), proposedNanos, byteCount);
     inFlight.add(proposal);
     Hop.PROPOSED.recordNumbers(proposed.getState().getLastTaskId(), entry.getSequence());
-    encoder.encodeProposal(proposal, byteCount);
+    encoder.encodeProposal(proposal);
     sendDecisions(entry);
   }
 

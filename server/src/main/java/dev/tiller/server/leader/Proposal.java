@@ -15,12 +15,14 @@ final class Proposal {
   private record Encoded(Entry entry, EntrySummary summary, byte[] bytes) {}
 
   final long proposedNanos;
+  final int byteCount;
 
   private final SealedEntry sealed;
   private ClusterState stateAfter;
   private volatile @Nullable Encoded encoded;
 
-  Proposal(SealedEntry sealed, ClusterState stateAfter, long proposedNanos) {
+  Proposal(SealedEntry sealed, ClusterState stateAfter, long proposedNanos, int byteCount) {
+    this.byteCount = byteCount;
     this.sealed = sealed;
     this.stateAfter = stateAfter;
     this.proposedNanos = proposedNanos;

@@ -61,6 +61,7 @@ class CommandRoundsTest {
     proposed.setTime(0, 1);
     var planners = new InlinePlanners(proposed, new Random(1));
     controller = new Controller(proposed, planners, new Random(1), counters);
+    configureController(controller);
     planners.setPlanReceiver(controller::addPlan);
     controller.recordClusterInfo(
         List.of(Member.newBuilder().setId(1).setVoter(true).build()), FeatureLevels.SUPPORTED);
@@ -84,6 +85,8 @@ class CommandRoundsTest {
     // With the first round of a test, this measures a latency of 0 in two intervals.
     runRound(0);
   }
+
+  void configureController(Controller created) {}
 
   private void putNamespace(String name, int weight) {
     var namespace = Namespace.newBuilder().setName(name).setWeight(weight);

@@ -17,7 +17,7 @@ class EntryEncoderTest {
           tasks::add, bytes -> applied = EntryApplier.applyEntry(applied, bytes).state());
 
   private void proposeEntry(int byteCount) {
-    encoder.encodeProposal(new Proposal(proposed.sealDraft(), proposed.getState(), 0), byteCount);
+    encoder.encodeProposal(new Proposal(proposed.sealDraft(), proposed.getState(), 0, byteCount));
   }
 
   @Test

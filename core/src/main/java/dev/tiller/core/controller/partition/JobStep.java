@@ -68,5 +68,10 @@ abstract sealed class JobStep permits PlanStep, ReportStep, CommandStep, PassSte
   /** Runs on the leader's thread after the join, before the step's shared actions. */
   void recordOutcome(SharedComponents shared, Outcome joined) {}
 
+  /** Lets the step wait for another turn instead of running. Returns false if it cannot. */
+  boolean returnToQueue(SharedComponents shared) {
+    return false;
+  }
+
   abstract void runSerially(SharedComponents shared);
 }

@@ -43,6 +43,9 @@ public final class PartitionedRounds {
   /** One busy job or partition delays the others by no more than a serial round does. */
   private static final int MAX_COST_PER_PARTITION = Work.MILLISECOND;
 
+  /** A plan that was put back this often is checked at its turn. */
+  private static final int MAX_RETURN_COUNT = 2;
+
   private static final int MAX_COMMAND_BYTES = 512 << 10;
 
   /** A larger command is decided at once, so that flow control sees its bytes before the next. */
@@ -57,7 +60,7 @@ public final class PartitionedRounds {
 
   private List<JobStep> turns = new ArrayList<>();
   private ReportStep reports;
-  // The steps that must run serially, and have not because the round or the entry was full.
+  // The commands that must run serially, and have not because the round or the entry was full.
   private final ArrayDeque<JobStep> serialSteps = new ArrayDeque<>();
   // Of the undecided commands.
   private final Map<IdempotencyKey, CommandStep> commandsByKey = new HashMap<>();
@@ -188,6 +191,7 @@ public final class PartitionedRounds {
     // A plan that must be serial waits only for reports, which may spare its victims.
     if (item instanceof QueuedPlan queued
         && !queued.isBulk()
+        && queued.returnCount < MAX_RETURN_COUNT
         && (Placer.isPartitionable(queued) || !reports.batch.isEmpty())) {
       addTurn(new PlanStep(queued, flow), flow);
       return true;
@@ -215,8 +219,7 @@ public final class PartitionedRounds {
     List<JobStep> steps = turns;
     // A command that is collected while others wait must not overtake one of its job.
     boolean isPartitioned =
-        turnCost + getReportCost() > minCost
-            && (serialSteps.isEmpty() || steps.stream().noneMatch(CommandStep.class::isInstance));
+        turnCost + getReportCost() > minCost && (steps.isEmpty() || serialSteps.isEmpty());
     if (isPartitioned) {
       handleWorkerChanges.run();
       var _ = shared.steps().runStep(StepKind.WORKER_CHANGES, shared.placer()::pollWorkerChanges);
@@ -225,13 +228,13 @@ public final class PartitionedRounds {
       steps.addFirst(reports);
     }
     clearTurns();
+    List<JobStep> returnedSteps = new ArrayList<>();
     for (JobStep step : steps) {
       if (step instanceof ReportStep) {
         shared.counters().repeatedSteps.add(isPartitioned ? 1 : 0);
         step.runSerially(shared);
       } else if (isPartitioned && step instanceof PlanStep plan && plan.awaitsNextRound()) {
-        turns.add(plan);
-        turnCost += plan.estimatedCost;
+        returnedSteps.add(plan);
       } else {
         shared.counters().repeatedSteps.add(isPartitioned ? 1 : 0);
         serialSteps.add(step);
@@ -249,13 +252,25 @@ public final class PartitionedRounds {
       step.runSerially(shared);
       costs.addCost(step, shared.work().readOwnCost() - startCost);
     }
+    returnedSteps.addAll(serialSteps);
+    returnSteps(returnedSteps);
     costs.settleCosts(shared.work());
+  }
+
+  /** Only commands keep other flows waiting, because they must keep their order. */
+  private void returnSteps(List<JobStep> steps) {
+    serialSteps.clear();
+    for (JobStep step : steps.reversed()) {
+      if (step.returnToQueue(shared)) {
+        costs.addCost(step, 0);
+      } else {
+        serialSteps.addFirst(step);
+      }
+    }
     commandsByKey.clear();
     commandJobNames.clear();
     for (JobStep step : serialSteps) {
-      if (step instanceof CommandStep command) {
-        indexCommand(command);
-      }
+      indexCommand((CommandStep) step);
     }
   }
 

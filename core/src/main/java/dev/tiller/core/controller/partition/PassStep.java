@@ -35,6 +35,15 @@ final class PassStep extends JobStep {
   }
 
   @Override
+  boolean returnToQueue(SharedComponents shared) {
+    if (hasTurn) {
+      shared.queue().markClean(jobName);
+    }
+    shared.queue().markDirty(jobName);
+    return true;
+  }
+
+  @Override
   void runSerially(SharedComponents shared) {
     if (hasTurn) {
       shared.queue().markClean(jobName);

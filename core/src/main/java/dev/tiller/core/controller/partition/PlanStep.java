@@ -7,6 +7,7 @@ import dev.tiller.core.placement.WorkerRequest;
 import dev.tiller.core.placement.reservation.QueuedPlan;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Objects;
 
 /** The check of a small plan, which starts its job's tasks on the workers that it is granted. */
 final class PlanStep extends JobStep {
@@ -14,7 +15,6 @@ final class PlanStep extends JobStep {
   private static final int COST_PER_TASK = 60;
 
   private final QueuedPlan queued;
-  private int conflictCount;
   private boolean awaitsNextRound;
 
   PlanStep(QueuedPlan queued, Flow flow) {
@@ -37,7 +37,7 @@ final class PlanStep extends JobStep {
     boolean isFirst = workerIds.stream().mapToInt(id -> id).noneMatch(requestedIds::contains);
     requestedIds.addAll(workerIds);
     boolean mayGrant = placer.mayGrantWorkers(queued);
-    awaitsNextRound = mayGrant && !isFirst && ++conflictCount == 1;
+    awaitsNextRound = mayGrant && !isFirst && queued.returnCount == 0;
     return mayGrant && isFirst;
   }
 
@@ -64,6 +64,13 @@ final class PlanStep extends JobStep {
     int placedCount = (int) (partition.fork.getLastTaskId() - lastTaskId);
     partition.fork.runShared(
         () -> partition.shared.placer().finishGrantedPlan(queued, placedCount, remaining));
+  }
+
+  @Override
+  boolean returnToQueue(SharedComponents shared) {
+    queued.returnCount++;
+    shared.work().returnItem(Objects.requireNonNull(flow), queued);
+    return true;
   }
 
   @Override

@@ -99,6 +99,12 @@ public final class WorkQueue {
     return queue.addItem(flow, subject, new Queued(item, proposed.getNowNanos()), item.isBulk());
   }
 
+  /** Puts a polled {@code item}, which is no bulk work, back ahead of the others of its kind. */
+  public void returnItem(Flow flow, Item item) {
+    smallStepFlows.add(flow);
+    queue.addFirstItem(flow, item.getKind(), new Queued(item, proposed.getNowNanos()));
+  }
+
   public void addTask(Flow flow, Task task) {
     queue.addItem(flow, task.getKind(), new Queued(task, proposed.getNowNanos()), task.isBulk());
   }
@@ -175,9 +181,11 @@ public final class WorkQueue {
     return reservedCost;
   }
 
-  /** Charges for steps that have run, and for which {@code prepaidCost} was reserved. */
+  /**
+   * Charges or refunds the difference between {@code cost} and the reserved {@code prepaidCost}.
+   */
   public void settleCost(Flow flow, Resource resource, long prepaidCost, long cost) {
-    if (cost > prepaidCost) {
+    if (cost != prepaidCost) {
       queue.chargeFlow(flow, cost - prepaidCost);
     }
     meters.getMeter(resource, flow).usedNanos.add(cost * Work.NANOS_PER_UNIT);

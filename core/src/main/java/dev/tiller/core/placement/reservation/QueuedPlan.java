@@ -20,6 +20,9 @@ public final class QueuedPlan implements PlacementStep {
   public final Plan plan;
   public int appliedCount;
 
+  /** How often a partitioned round has put it back into the fair queue. */
+  public int returnCount;
+
   private final Kind kind;
   private final int priority;
 
