@@ -1,5 +1,6 @@
 package dev.tiller.worker.agent;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
@@ -32,6 +33,9 @@ final class GatewayLink implements GatewayConnector.Listener {
   /** Keeps two gateways from taking a worker over from each other in a loop. */
   private static final long TAKEOVER_AVOIDANCE_NANOS = SECONDS.toNanos(2);
 
+  /** A smaller difference between two round trips does not move a worker. */
+  private static final long MIN_DISTANCE_NANOS = MILLISECONDS.toNanos(10);
+
   final Gateway gateway;
   final AssignmentStream assignments = new AssignmentStream();
 
@@ -48,6 +52,11 @@ final class GatewayLink implements GatewayConnector.Listener {
   private boolean answered;
   private boolean prefersStandby;
   private long observedSequence;
+  private long statusRequestNanos;
+
+  // The round trips of the last two requests for the status, or 0.
+  private long lastRoundTripNanos;
+  private long previousRoundTripNanos;
 
   /** Until then the worker returns to this connection only if its primary fails. */
   private long avoidedUntilNanos;
@@ -95,6 +104,7 @@ final class GatewayLink implements GatewayConnector.Listener {
   }
 
   void requestStatus() {
+    statusRequestNanos = awaitingStatus ? statusRequestNanos : loop.readNanos();
     awaitingStatus = true;
     sendMessage(registration);
   }
@@ -122,6 +132,12 @@ final class GatewayLink implements GatewayConnector.Listener {
   /** Returns whether the gateway has asked not to be the primary. */
   boolean prefersStandby() {
     return prefersStandby;
+  }
+
+  /** Takes two samples of this link, because one can be late for any reason. */
+  boolean isMuchFartherThan(GatewayLink other) {
+    return Math.min(lastRoundTripNanos, previousRoundTripNanos)
+        > 2 * Math.max(other.lastRoundTripNanos, other.previousRoundTripNanos) + MIN_DISTANCE_NANOS;
   }
 
   /** The gateway's next status overrides this. */
@@ -170,6 +186,10 @@ final class GatewayLink implements GatewayConnector.Listener {
     if (message.hasStatus() || message.hasGrant()) {
       prefersStandby =
           message.getStatus().getPrefersStandby() || message.getGrant().getPrefersStandby();
+    }
+    if (message.hasStatus() && awaitingStatus) {
+      previousRoundTripNanos = lastRoundTripNanos;
+      lastRoundTripNanos = loop.readNanos() - statusRequestNanos;
     }
     if (message.hasStatus()) {
       awaitingStatus = false;

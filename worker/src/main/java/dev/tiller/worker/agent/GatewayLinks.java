@@ -233,8 +233,8 @@ final class GatewayLinks {
       postponeRebalance();
       rebalanceLinks(primary);
     }
-    if (primary != null && primary.prefersStandby() && loop.readNanos() - handoverAtNanos >= 0) {
-      GatewayLink successor = standbys.findWillingSuccessor();
+    if (primary != null && (primary.prefersStandby() || standbys.hasNearerLink(primary)) && loop.readNanos() - handoverAtNanos >= 0) {
+      GatewayLink successor = standbys.findWillingSuccessor(primary);
       if (successor != null) {
         promoteStandby(successor);
       }
@@ -400,13 +400,17 @@ final class GatewayLinks {
     int primaryRank = directory.getRank(currentPrimary.getServerId());
     int lastRank = primaryRank;
     if (!standbys.isEmpty()) {
-      GatewayLink best = standbys.findWillingSuccessor();
+      GatewayLink best = standbys.findWillingSuccessor(currentPrimary);
       if (best != null && directory.getRank(best.getServerId()) < primaryRank) {
         promoteStandby(best);
       }
       lastRank = directory.getRank(standbys.findWorst().getServerId());
     }
     standbys.detectSilentLinks();
+    if (currentPrimary == primary) {
+      // This measures its round trip.
+      currentPrimary.requestStatus();
+    }
     attempts.openPreferredTo(lastRank);
   }
 

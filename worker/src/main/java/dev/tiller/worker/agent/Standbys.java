@@ -27,7 +27,7 @@ final class Standbys implements Iterable<GatewayLink> {
             .thenComparing(link -> !link.isTrusted());
     Comparator<GatewayLink> byRank =
         Comparator.comparingInt(link -> directory.getRank(link.getServerId()));
-    preference = byHealth.thenComparing(GatewayLink::prefersStandby).thenComparing(byRank);
+    preference = byHealth.thenComparing(this::hasNearerLink).thenComparing(GatewayLink::prefersStandby).thenComparing(byRank);
     retentionOrder = byHealth.thenComparing(byRank);
   }
 
@@ -69,10 +69,19 @@ final class Standbys implements Iterable<GatewayLink> {
     return Collections.min(links, preference);
   }
 
-  /** Returns the best link if the worker may move to it without a fault of its primary. */
-  @Nullable GatewayLink findWillingSuccessor() {
+  /** Returns whether a standby that could take over is much nearer than {@code link}. */
+  boolean hasNearerLink(GatewayLink link) {
+    return countLinks(other -> other.canTakeOver() && link.isMuchFartherThan(other)) > 0;
+  }
+
+  /** Returns the best link if the worker may move to it without a fault of {@code primary}. */
+  @Nullable GatewayLink findWillingSuccessor(GatewayLink primary) {
     GatewayLink best = links.isEmpty() ? null : findBest();
-    return best != null && best.canTakeOver() && !best.isAwaitingStatus() && !best.prefersStandby()
+    if (best == null || !best.canTakeOver() || best.isAwaitingStatus()) {
+      return null;
+    }
+    return primary.isMuchFartherThan(best)
+            || (!best.prefersStandby() && !best.isMuchFartherThan(primary))
         ? best
         : null;
   }
