@@ -7,12 +7,13 @@ package dev.tiller.server.config;
  *
  * @param commitNanos the time of a round trip and one log write
  * @param pauseNanos the longest time for which the consensus thread has repeatedly not run
+ * @param linkPauseNanos the time for which loss or large commands hold up every link
  * @param replicaStallNanos the longest delay of the replica thread's timers, without such pauses
  * @param haveReplacementsFailed whether more leaders in a row were faulty than a minority explains
  */
 public record AdaptiveTimeouts(
-    long commitNanos, long pauseNanos, long replicaStallNanos, boolean haveReplacementsFailed) {
-  public static final AdaptiveTimeouts MINIMUM = new AdaptiveTimeouts(0, 0, 0, false);
+    long commitNanos, long pauseNanos, long linkPauseNanos, long replicaStallNanos, boolean haveReplacementsFailed) {
+  public static final AdaptiveTimeouts MINIMUM = new AdaptiveTimeouts(0, 0, 0, 0, false);
 
   /** A request may wait behind two writes, of which one starts a segment with three syncs. */
   private static final int COMMITS_PER_REQUEST = 6;

@@ -176,7 +176,8 @@ final class HealthPolicy {
           && (peer == null || !peer.isSilent())
           && !isStuck(report, timeouts)
           && !report.getIsExcluded()
-          && !isReportedSlow(member.getId())) {
+          && !isReportedSlow(member.getId())
+          && !table.hasLossyLinks(member.getId(), leaderId)) {
         candidates.add(new Candidate(member.getId(), report));
       }
     }

@@ -89,6 +89,15 @@ final class HealthTable {
     return !lossyLinks.isExplainedBy(getMinorityCount());
   }
 
+  /**
+   * Returns whether {@code id} has lossy links with more voters than may be faulty beside {@code
+   * leaderId}. That shows before its loss ratio does.
+   */
+  boolean hasLossyLinks(int id, int leaderId) {
+    return !isEveryQuorumLossy()
+        && lossyLinks.removeServer(leaderId).countPeers(id) >= Math.max(2, getMinorityCount());
+  }
+
   int getVoterCount() {
     return voterIds.size();
   }
@@ -146,7 +155,7 @@ final class HealthTable {
     lastTickGapNanos = nowNanos - updatedNanos;
     updatedNanos = nowNanos;
     lossyLinks = listLossyLinks();
-    long minSilenceNanos = Math.max(Timeouts.SUSPICION_NANOS, PAUSE_RATIO * timeouts.pauseNanos());
+    long minSilenceNanos = Math.max(Timeouts.SUSPICION_NANOS, PAUSE_RATIO * Math.max(timeouts.pauseNanos(), timeouts.linkPauseNanos()));
     boolean hearsNoVoter =
         voters.size() > 1
             && voters.stream()
@@ -159,7 +168,7 @@ final class HealthTable {
     isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
     // After an outage, this server's links carry the entries that it has missed.
     long minLimitNanos =
-        Math.max((isCatchingUp() ? 2 : 1) * Timeouts.SLOW_DELAY_NANOS, timeouts.pauseNanos() / 2);
+        Math.max((isCatchingUp() ? 2 : 1) * Timeouts.SLOW_DELAY_NANOS, timeouts.linkPauseNanos());
     for (PeerHealth peer : peers.values()) {
       var limits =
           ProbeLimits.create(

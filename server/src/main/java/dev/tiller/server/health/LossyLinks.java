@@ -25,4 +25,13 @@ record LossyLinks(List<Link> links) {
   LossyLinks removeServer(int serverId) {
     return new LossyLinks(links.stream().filter(link -> !link.hasEndpoint(serverId)).toList());
   }
+
+  /** Returns with how many servers {@code serverId} has a lossy link, in either direction. */
+  long countPeers(int serverId) {
+    return links.stream()
+        .filter(link -> link.hasEndpoint(serverId))
+        .map(link -> link.senderId() == serverId ? link.receiverId() : link.senderId())
+        .distinct()
+        .count();
+  }
 }

@@ -208,11 +208,7 @@ final class PeerHealth {
   void updateScore(ProbeLimits limits, boolean isLeader, long elapsedNanos) {
     Probe probe = createProbe(waitNanos + (isLeader ? 0 : distanceNanos));
     String failure = findFailure(limits, isLeader);
-    double excess =
-        failure != null
-            ? MAX_EXCESS
-            : limits.scoreFactor()
-                * Math.min(computeDelayRatio(probe, limits, isLeader) - 1, MAX_EXCESS);
+    double excess = failure != null ? MAX_EXCESS : computeExcess(probe, limits, isLeader);
     if (excess > 0) {
       hasProbeFailed = failure != null;
       slownessCause = failure != null ? failure : probe.describeLargestPart();
@@ -233,13 +229,18 @@ final class PeerHealth {
     return getLossRatio() > limits.lossRatio() ? "packet_loss" : null;
   }
 
-  private double computeDelayRatio(Probe probe, ProbeLimits limits, boolean isLeader) {
+  /** Returns by how many limits {@code probe} exceeds its limit, from -1. */
+  private double computeExcess(Probe probe, ProbeLimits limits, boolean isLeader) {
     if (report.getUptimeNanos() < Timeouts.WARM_UP_NANOS) {
-      return 0;
+      return -1;
     }
     double writeRatio =
         (double) Math.max(0, probe.writeNanos() - limits.usualWriteNanos()) / limits.delayNanos();
-    return (double) (probe.networkNanos() + probe.threadNanos()) / limits.delayNanos()
-        + (isLeader ? Math.min(writeRatio, MAX_LEADER_WRITE_RATIO) : writeRatio);
+    double ratio =
+        (double) probe.networkNanos() / limits.delayNanos()
+            + (isLeader ? Math.min(writeRatio, MAX_LEADER_WRITE_RATIO) : writeRatio);
+    double threadExcess = Math.min((double) probe.threadNanos() / limits.threadNanos() - 1, MAX_EXCESS);
+    return Math.clamp(
+        ratio - 1, Math.min(threadExcess, threadExcess * limits.threadWeight()), MAX_EXCESS);
   }
 }

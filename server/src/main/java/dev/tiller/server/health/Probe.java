@@ -22,8 +22,8 @@ record Probe(long networkNanos, long threadNanos, long writeNanos) {
         Math.max(0, report.getWriteNanos() - report.getRecentPauseNanos()));
   }
 
-  long computeDelayNanos() {
-    return networkNanos + threadNanos + writeNanos;
+  long computeTransportNanos() {
+    return networkNanos + writeNanos;
   }
 
   /** The name is for operators. No decision depends on it. */

@@ -8,14 +8,15 @@ import java.util.function.ToLongFunction;
 /**
  * What a quorum achieves without one peer, and so what that peer's {@link Probe} must meet.
  *
- * @param delayNanos the longest delay of a healthy peer's probe
+ * @param delayNanos the longest round trip and write of a healthy peer
+ * @param threadNanos the longest time that a healthy peer's replica thread loses
  * @param usualWriteNanos the longest recent write of the other voters, which does not count
  * @param lossRatio the highest share of retransmitted segments on a healthy peer's link
  * @param stuckNanos the longest time for which a healthy replica thread runs no timer
- * @param scoreFactor at most 1; less if slowness must last longer to be told from pauses
+ * @param threadWeight at most 1; less if a thread must be slow for longer to be told from pauses
  */
 record ProbeLimits(
-    long delayNanos, long usualWriteNanos, double lossRatio, long stuckNanos, double scoreFactor) {
+    long delayNanos, long threadNanos, long usualWriteNanos, double lossRatio, long stuckNanos, double threadWeight) {
   private static final int QUORUM_RATIO = 4;
 
   /** TCP also retransmits some segments that were not lost. */
@@ -33,14 +34,17 @@ record ProbeLimits(
       boolean hasOtherLoss,
       AdaptiveTimeouts timeouts) {
     long quorumNanos =
-        selectNanos(others, quorumRank, peer -> peer.createProbe(0).computeDelayNanos());
+        selectNanos(others, quorumRank, peer -> peer.createProbe(0).computeTransportNanos());
+    long threadNanos = selectNanos(others, quorumRank, peer -> peer.createProbe(0).threadNanos());
     // Beside a silent voter, the link that completes a quorum may be a faulty follower's.
     double bestLossRatio =
         others.stream().mapToDouble(peer -> peer.loss.getLossRatio()).min().orElse(0);
     double minLossRatio =
-        MIN_LOSS_RATIO * Math.max(minDelayNanos, timeouts.pauseNanos()) / Timeouts.SLOW_DELAY_NANOS;
+        MIN_LOSS_RATIO * minDelayNanos / Timeouts.SLOW_DELAY_NANOS;
     return new ProbeLimits(
         Math.max(minDelayNanos, QUORUM_RATIO * quorumNanos),
+        // An idle thread has too little work to show what the machines' pauses take from it.
+        timeouts.computeReplicaTimeoutNanos(Math.max(Timeouts.SLOW_DELAY_NANOS, QUORUM_RATIO * threadNanos)),
         selectNanos(others, quorumRank, PeerHealth::getWorstWriteNanos),
         Math.max((hasOtherLoss ? 2 : 1) * minLossRatio, QUORUM_RATIO * bestLossRatio),
         timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS),

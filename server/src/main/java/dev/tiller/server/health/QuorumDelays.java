@@ -26,6 +26,7 @@ final class QuorumDelays {
   private final RecentMaximum ownReplicaStall;
   private final RecentMaximum commit;
   private final RecentMaximum pause;
+  private final RecentMaximum linkPause;
   private final RecentMaximum replicaStall;
   private long transferStartNanos;
 
@@ -38,6 +39,7 @@ final class QuorumDelays {
     ownReplicaStall = new RecentMaximum(Timeouts.STALL_NANOS, Timeouts.HALF_LIFE_NANOS, nowNanos);
     commit = new RecentMaximum(Timeouts.STALL_NANOS, Timeouts.HALF_LIFE_NANOS, nowNanos);
     pause = new RecentMaximum(Timeouts.STALL_NANOS, Timeouts.HALF_LIFE_NANOS, nowNanos);
+    linkPause = new RecentMaximum(Timeouts.STALL_NANOS, Timeouts.HALF_LIFE_NANOS, nowNanos);
     replicaStall = new RecentMaximum(Timeouts.STALL_NANOS, Timeouts.HALF_LIFE_NANOS, nowNanos);
   }
 
@@ -68,18 +70,15 @@ final class QuorumDelays {
     int sharedIndex = reports.size() - majorityCount;
     transferStartNanos = isTransferring ? transferStartNanos : nowNanos;
     // Loss on all links and large commands on narrow ones would delay any leader's messages.
-    long networkPauseNanos =
+    long linkPauseNanos =
         Math.max(
             table.isEveryQuorumLossy() ? RETRANSMISSION_NANOS : 0,
             Math.min(TRANSFER_RATIO * (nowNanos - transferStartNanos), MAX_TRANSFER_PAUSE_NANOS));
     return new AdaptiveTimeouts(
         commit.addSample(
             selectValue(reports, HealthReport::getQuorumDelayNanos, majorityCount - 1), nowNanos),
-        pause.addSample(
-            Math.max(
-                selectValue(reports, HealthReport::getRecentPauseNanos, sharedIndex),
-                networkPauseNanos),
-            nowNanos),
+        pause.addSample(selectValue(reports, HealthReport::getRecentPauseNanos, sharedIndex), nowNanos),
+        linkPause.addSample(linkPauseNanos, nowNanos),
         replicaStall.addSample(
             selectValue(reports, HealthReport::getRecentReplicaStallNanos, sharedIndex), nowNanos),
         haveReplacementsFailed);
