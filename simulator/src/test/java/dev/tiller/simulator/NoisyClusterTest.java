@@ -31,6 +31,27 @@ class NoisyClusterTest extends DirectedTest {
     undo.run();
   }
 
+  /** N1011. A server that has received no entries writes nothing, so its disk seems fast. */
+  @Test
+  void stallOfEveryDiskExcludesNoOne() {
+    int exclusionCount = 0;
+    for (long seed = 1; seed <= 8; seed++) {
+      var small = new Cluster(Cluster.Options.createDefault(seed, 3, 1)).start();
+      small.runFor(11 * SECOND);
+      var smallFaults = new Faults(small);
+      var _ = smallFaults.stallAllDisks();
+      for (int round = 0; round < 12; round++) {
+        Server server = small.events.drawElement(small.servers);
+        Runnable undo =
+            round % 2 == 0 ? smallFaults.pauseServer(server) : smallFaults.isolateHost(server.hostId);
+        exclusionCount += NoisyRun.countDisruptions(small, 3 * SECOND).exclusionCount();
+        undo.run();
+      }
+    }
+
+    assertThat(exclusionCount).isZero();
+  }
+
   @Test
   void leaderOutlastsAPauseThatAMajorityHasHadRepeatedly() {
     Server leader = cluster.findLeader();

@@ -150,7 +150,7 @@ final class HealthTable {
   }
 
   /** Call it at each tick. */
-  void updateFindings(int leaderId, AdaptiveTimeouts timeouts, long nowNanos) {
+  void updateFindings(int leaderId, long ownWriteNanos, AdaptiveTimeouts timeouts, long nowNanos) {
     long pauseNanos = computePauseNanos(nowNanos);
     lastTickGapNanos = nowNanos - updatedNanos;
     updatedNanos = nowNanos;
@@ -175,6 +175,7 @@ final class HealthTable {
               streamHeardVoters().filter(other -> other.id != peer.id).toList(),
               quorumRank,
               minLimitNanos,
+              ownWriteNanos,
               !lossyLinks.removeServer(peer.id).links().isEmpty(),
               timeouts);
       peer.updateScore(limits, peer.id == leaderId, lastTickGapNanos - pauseNanos);

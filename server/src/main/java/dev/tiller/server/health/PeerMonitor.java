@@ -181,7 +181,7 @@ public final class PeerMonitor {
         delays.computeTimeouts(
             sentReport, isTransferring, policy.haveReplacementsFailed(), nowNanos);
     context.getLog().setTimeouts(timeouts);
-    table.updateFindings(log.leaderId(), timeouts, nowNanos);
+    table.updateFindings(log.leaderId(), getWriteNanos(log), timeouts, nowNanos);
     // Heartbeats can wait behind entries, and this table knows the pauses of the cluster.
     if (leader != null && !leader.isSilent() && leader.report.getLedTerm() == log.term()) {
       context.getLog().recordLeaderActivity(log.term());

@@ -31,6 +31,7 @@ record ProbeLimits(
       List<PeerHealth> others,
       int quorumRank,
       long minDelayNanos,
+      long ownWriteNanos,
       boolean hasOtherLoss,
       AdaptiveTimeouts timeouts) {
     long quorumNanos =
@@ -45,7 +46,8 @@ record ProbeLimits(
         Math.max(minDelayNanos, QUORUM_RATIO * quorumNanos),
         // An idle thread has too little work to show what the machines' pauses take from it.
         timeouts.computeReplicaTimeoutNanos(Math.max(Timeouts.SLOW_DELAY_NANOS, QUORUM_RATIO * threadNanos)),
-        selectNanos(others, quorumRank, PeerHealth::getWorstWriteNanos),
+        // A voter that receives no entries writes nothing, so this server's own write counts too.
+        Math.max(2 * ownWriteNanos, selectNanos(others, quorumRank, PeerHealth::getWorstWriteNanos)),
         Math.max((hasOtherLoss ? 2 : 1) * minLossRatio, QUORUM_RATIO * bestLossRatio),
         timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS),
         Math.min(1, 2.0 * Timeouts.TICK_NANOS / timeouts.pauseNanos()));
