@@ -41,6 +41,8 @@ which the leader must be replaced.
 
 The fix of [N271](bug-N271-short-lease-on-saturated-links.md) replaced the rule of 500 ms, and removed those elections: 30 clients caused none at 10, 8 and 6 Mbit/s.
 
+[The probe](one-probe.md#large-commands) has since replaced these rules with one: a long transfer counts as a pause of the links.
+
 ## What stays open
 
 A single job whose copies need about 2 s or more on the leader's uplink, such as 250 KiB at 4 Mbit/s with five servers, still gets the leader replaced. Every request waits behind its entry,

@@ -1,5 +1,7 @@
 # The health table
 
+[One probe](one-probe.md) has since replaced its causes of slowness and its network modes.
+
 ## Problem
 
 On ten machines, a write waited about 530 ms when the leader died silently, and a leader that lost 15% of its packets stayed leader.

@@ -26,7 +26,7 @@ Every server reports its commit time (a round trip to a quorum and its own log w
 |---|---|
 | The consensus core times its own writes | Not built. A candidate with a fast disk would abandon an election whose voters are slow |
 | Raise the constants | Not built. It slows every failover, and only moves the limit |
-| Each follower probes the leader's service | Later. It would replace the causes of slowness, and needs these numbers too |
+| Each follower probes the leader's service | Built later; see [one probe](one-probe.md) |
 
 ## Elections
 

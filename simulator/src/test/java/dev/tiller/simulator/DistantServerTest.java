@@ -25,7 +25,8 @@ class DistantServerTest extends DirectedTest {
     List<Integer> siteIds =
         faults.getHostIds().stream()
             .filter(id ->
-                id == distant.hostId || distantMachines.stream().anyMatch(each -> each.hostId == id))
+                id == distant.hostId
+                    || distantMachines.stream().anyMatch(each -> each.hostId == id))
             .toList();
     List<Integer> otherIds =
         faults.getHostIds().stream().filter(id -> !siteIds.contains(id)).toList();

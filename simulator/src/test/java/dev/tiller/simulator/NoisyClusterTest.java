@@ -43,7 +43,9 @@ class NoisyClusterTest extends DirectedTest {
       for (int round = 0; round < 12; round++) {
         Server server = small.events.drawElement(small.servers);
         Runnable undo =
-            round % 2 == 0 ? smallFaults.pauseServer(server) : smallFaults.isolateHost(server.hostId);
+            round % 2 == 0
+                ? smallFaults.pauseServer(server)
+                : smallFaults.isolateHost(server.hostId);
         exclusionCount += NoisyRun.countDisruptions(small, 3 * SECOND).exclusionCount();
         undo.run();
       }

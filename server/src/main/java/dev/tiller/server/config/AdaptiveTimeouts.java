@@ -12,7 +12,11 @@ package dev.tiller.server.config;
  * @param haveReplacementsFailed whether more leaders in a row were faulty than a minority explains
  */
 public record AdaptiveTimeouts(
-    long commitNanos, long pauseNanos, long linkPauseNanos, long replicaStallNanos, boolean haveReplacementsFailed) {
+    long commitNanos,
+    long pauseNanos,
+    long linkPauseNanos,
+    long replicaStallNanos,
+    boolean haveReplacementsFailed) {
   public static final AdaptiveTimeouts MINIMUM = new AdaptiveTimeouts(0, 0, 0, 0, false);
 
   /** A request may wait behind two writes, of which one starts a segment with three syncs. */

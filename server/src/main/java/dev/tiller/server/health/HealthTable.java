@@ -155,7 +155,10 @@ final class HealthTable {
     lastTickGapNanos = nowNanos - updatedNanos;
     updatedNanos = nowNanos;
     lossyLinks = listLossyLinks();
-    long minSilenceNanos = Math.max(Timeouts.SUSPICION_NANOS, PAUSE_RATIO * Math.max(timeouts.pauseNanos(), timeouts.linkPauseNanos()));
+    long minSilenceNanos =
+        Math.max(
+            Timeouts.SUSPICION_NANOS,
+            PAUSE_RATIO * Math.max(timeouts.pauseNanos(), timeouts.linkPauseNanos()));
     boolean hearsNoVoter =
         voters.size() > 1
             && voters.stream()

@@ -239,7 +239,8 @@ final class PeerHealth {
     double ratio =
         (double) probe.networkNanos() / limits.delayNanos()
             + (isLeader ? Math.min(writeRatio, MAX_LEADER_WRITE_RATIO) : writeRatio);
-    double threadExcess = Math.min((double) probe.threadNanos() / limits.threadNanos() - 1, MAX_EXCESS);
+    double threadExcess =
+        Math.min((double) probe.threadNanos() / limits.threadNanos() - 1, MAX_EXCESS);
     return Math.clamp(
         ratio - 1, Math.min(threadExcess, threadExcess * limits.threadWeight()), MAX_EXCESS);
   }

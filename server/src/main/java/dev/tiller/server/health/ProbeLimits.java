@@ -16,7 +16,12 @@ import java.util.function.ToLongFunction;
  * @param threadWeight at most 1; less if a thread must be slow for longer to be told from pauses
  */
 record ProbeLimits(
-    long delayNanos, long threadNanos, long usualWriteNanos, double lossRatio, long stuckNanos, double threadWeight) {
+    long delayNanos,
+    long threadNanos,
+    long usualWriteNanos,
+    double lossRatio,
+    long stuckNanos,
+    double threadWeight) {
   private static final int QUORUM_RATIO = 4;
 
   /** TCP also retransmits some segments that were not lost. */
@@ -40,14 +45,15 @@ record ProbeLimits(
     // Beside a silent voter, the link that completes a quorum may be a faulty follower's.
     double bestLossRatio =
         others.stream().mapToDouble(peer -> peer.loss.getLossRatio()).min().orElse(0);
-    double minLossRatio =
-        MIN_LOSS_RATIO * minDelayNanos / Timeouts.SLOW_DELAY_NANOS;
+    double minLossRatio = MIN_LOSS_RATIO * minDelayNanos / Timeouts.SLOW_DELAY_NANOS;
     return new ProbeLimits(
         Math.max(minDelayNanos, QUORUM_RATIO * quorumNanos),
         // An idle thread has too little work to show what the machines' pauses take from it.
-        timeouts.computeReplicaTimeoutNanos(Math.max(Timeouts.SLOW_DELAY_NANOS, QUORUM_RATIO * threadNanos)),
+        timeouts.computeReplicaTimeoutNanos(
+            Math.max(Timeouts.SLOW_DELAY_NANOS, QUORUM_RATIO * threadNanos)),
         // A voter that receives no entries writes nothing, so this server's own write counts too.
-        Math.max(2 * ownWriteNanos, selectNanos(others, quorumRank, PeerHealth::getWorstWriteNanos)),
+        Math.max(
+            2 * ownWriteNanos, selectNanos(others, quorumRank, PeerHealth::getWorstWriteNanos)),
         Math.max((hasOtherLoss ? 2 : 1) * minLossRatio, QUORUM_RATIO * bestLossRatio),
         timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS),
         Math.min(1, 2.0 * Timeouts.TICK_NANOS / timeouts.pauseNanos()));

@@ -77,7 +77,8 @@ final class QuorumDelays {
     return new AdaptiveTimeouts(
         commit.addSample(
             selectValue(reports, HealthReport::getQuorumDelayNanos, majorityCount - 1), nowNanos),
-        pause.addSample(selectValue(reports, HealthReport::getRecentPauseNanos, sharedIndex), nowNanos),
+        pause.addSample(
+            selectValue(reports, HealthReport::getRecentPauseNanos, sharedIndex), nowNanos),
         linkPause.addSample(linkPauseNanos, nowNanos),
         replicaStall.addSample(
             selectValue(reports, HealthReport::getRecentReplicaStallNanos, sharedIndex), nowNanos),

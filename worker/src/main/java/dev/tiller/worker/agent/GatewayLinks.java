@@ -233,7 +233,9 @@ final class GatewayLinks {
       postponeRebalance();
       rebalanceLinks(primary);
     }
-    if (primary != null && (primary.prefersStandby() || standbys.hasNearerLink(primary)) && loop.readNanos() - handoverAtNanos >= 0) {
+    if (primary != null
+        && (primary.prefersStandby() || standbys.hasNearerLink(primary))
+        && loop.readNanos() - handoverAtNanos >= 0) {
       GatewayLink successor = standbys.findWillingSuccessor(primary);
       if (successor != null) {
         promoteStandby(successor);

@@ -27,7 +27,11 @@ final class Standbys implements Iterable<GatewayLink> {
             .thenComparing(link -> !link.isTrusted());
     Comparator<GatewayLink> byRank =
         Comparator.comparingInt(link -> directory.getRank(link.getServerId()));
-    preference = byHealth.thenComparing(this::hasNearerLink).thenComparing(GatewayLink::prefersStandby).thenComparing(byRank);
+    preference =
+        byHealth
+            .thenComparing(this::hasNearerLink)
+            .thenComparing(GatewayLink::prefersStandby)
+            .thenComparing(byRank);
     retentionOrder = byHealth.thenComparing(byRank);
   }
 
