@@ -97,6 +97,17 @@ Two further changes were not measured by themselves: four C1 threads, and a patt
 Each step polled 512 jobs, however recently it had seen them. A job is now polled every 20 ms, and a release polls at most 20,000 a second.
 The first version of that made a new leader wait one interval too, which the test with a new leader in every round caught.
 
+The same three runs at commit e6439ff9, with that polling, larger steps and four C1 threads:
+
+| Job size | First apply (accepted, rolled) | No change | Update of all (accepted, rolled) |
+|---|---|---|---|
+| 200 bytes | 10.2 s (3.3, 6.7) | 1.4 s | 9.4 s (3.3, 5.9) |
+| 200 bytes | 8.5 s (2.5, 5.9) | 0.9 s | 8.1 s (2.4, 5.5) |
+| 2 KB | 15.0 s (5.5, 9.3) | 1.0 s | 14.4 s (4.8, 9.4) |
+
+The rolling is 19 to 48% shorter, but that is no measure of the polling by itself: the runs did not alternate with the first three, the commit has other changes of the leader, and the vCPUs waited only 4 to 19 s.
+The C1 threads show no gain in the time until the start, and about 6% less user CPU.
+
 What remains: a release decides its job commands serially, while users' commands run in partitions. Handing them to the partitions needs the release's records in the same entry as each command's result,
 and a partitioned round may defer a command to a later entry. That was not built. Parsing and uploading do not overlap either.
 
