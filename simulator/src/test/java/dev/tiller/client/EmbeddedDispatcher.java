@@ -31,11 +31,11 @@ public final class EmbeddedDispatcher {
     }
 
     /** {@code problem} is null for a success. Every simulated refusal is the leader's. */
-    public void deliverReply(Problem problem) {
+    public void deliverReply(Problem problem, boolean prefersOthers) {
       listener.onReply(
           new HttpReply(
               problem == null ? 200 : problem.status(),
-              new DefaultHttp2Headers().set(ApiHeaders.FINAL_REFUSAL, "true"),
+              new DefaultHttp2Headers().set(ApiHeaders.FINAL_REFUSAL, "true").setBoolean(ApiHeaders.PREFER_OTHER, prefersOthers),
               problem == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(problem)));
     }
 

@@ -52,10 +52,11 @@ final class ClientSocket {
 
   /** {@code onDelivery} runs just before the client gets the reply. */
   void sendReply(Responder responder, Problem problem, Runnable onDelivery) {
+    boolean prefersOthers = problem == null && process.node.prefersOtherServers();
     sendToClient(() -> {
       if (unanswered.remove(responder)) {
         onDelivery.run();
-        responder.deliverReply(problem);
+        responder.deliverReply(problem, prefersOthers);
       }
     });
   }
