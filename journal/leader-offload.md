@@ -19,7 +19,8 @@ With one other server the rule would give that server all the load, so it is off
 A worker that came to the leader because its primary was late stays for 20 to 60 s. Otherwise, with three servers, it would return to the slow follower every 2 s.
 The order in which standbys are replaced ignores the request. If it did not, a worker would close its connection to the leader, and open it again as a preferred one.
 
-**Clients.** Each successful response of the leader has `Tiller-Prefer-Other: true`. The Java client then sends that server nothing for 1 s, unless it is hedging or the others fail.
+**Clients.** Each successful response of the leader has `Tiller-Prefer-Other: true`. The Java client then sends that server only a readiness probe each second, unless it is hedging or the others fail.
+My first version let the preference expire after 1 s instead. After the leader's power loss, the client then sent it a third of its requests one second into the backlog, and the hedges took permits: `FailoverBacklogTest` had 14 refusals.
 Nothing is refused or redirected, so other clients and load balancers work as before.
 
 ## Cost

@@ -413,9 +413,7 @@ final class Call {
     if (reply.status() == 429 || reply.status() >= 500) {
       handleTransientProblem(attempt, reply, nowNanos);
     } else {
-      if (reply.headers().contains(ApiHeaders.PREFER_OTHER, "true")) {
-        attempt.route.recordPreferenceForOthers(nowNanos);
-      }
+      attempt.route.recordPreference(reply);
       recordAnswer(attempt, nowNanos);
       if (!finished) {
         handleAnswer(attempt, reply);

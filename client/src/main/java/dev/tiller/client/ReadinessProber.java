@@ -18,6 +18,9 @@ final class ReadinessProber {
   private static final long MAX_RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long CONNECTION_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
+  /** A server that prefers others gets no request, so only a probe shows the end of that. */
+  private static final long PREFERENCE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
   /** One prompt answer is likely from a server that loses packets too. */
   private static final int REQUIRED_PASS_COUNT = 4;
 
@@ -58,6 +61,9 @@ final class ReadinessProber {
         checkPendingProbe(target, nowNanos);
       } else if (target.route.isAvoided() && isRecoveryProbeDue(target, nowNanos)) {
         target.sendProbe(minDelayNanos, true, nowNanos);
+      } else if (target.route.prefersOthers()
+          && nowNanos - target.sentNanos >= PREFERENCE_INTERVAL_NANOS) {
+        target.sendProbe(minDelayNanos, false, nowNanos);
       }
     }
   }
@@ -126,6 +132,7 @@ final class ReadinessProber {
       pending = false;
       long nowNanos = clock.getAsLong();
       long roundTripNanos = nowNanos - sentNanos;
+      route.recordPreference(reply);
       if (reply.status() >= 500) {
         recordFailure();
       } else if (!route.isAvoided()) {

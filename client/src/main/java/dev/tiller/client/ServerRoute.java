@@ -9,9 +9,6 @@ final class ServerRoute {
   private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(5);
   private static final long RAMP_NANOS = SECONDS.toNanos(2);
 
-  /** After this long the server gets a request again, and its answer may renew the preference. */
-  private static final long PREFERENCE_NANOS = SECONDS.toNanos(1);
-
   final String name;
   final Transport transport;
 
@@ -23,7 +20,7 @@ final class ServerRoute {
   private long avoidedNanos;
   private long restoredNanos = Long.MIN_VALUE / 2;
   private double turnCredit;
-  private long preferenceNanos = Long.MIN_VALUE / 2;
+  private boolean prefersOthers;
 
   ServerRoute(String name, Transport transport) {
     this.name = name;
@@ -59,9 +56,15 @@ final class ServerRoute {
     turnCredit = 0;
   }
 
-  /** The server has asked the client to use others, as a leader does. */
-  void recordPreferenceForOthers(long nowNanos) {
-    preferenceNanos = nowNanos;
+  /** Records whether a successful reply asks the client to use other servers, as a leader's does. */
+  void recordPreference(HttpReply reply) {
+    if (reply.status() < 300) {
+      prefersOthers = reply.headers().contains(ApiHeaders.PREFER_OTHER, "true");
+    }
+  }
+
+  boolean prefersOthers() {
+    return prefersOthers;
   }
 
   /**
@@ -69,7 +72,7 @@ final class ServerRoute {
    * to none after a return.
    */
   boolean tryTakeTurn(long nowNanos) {
-    if (nowNanos - preferenceNanos < PREFERENCE_NANOS) {
+    if (prefersOthers) {
       return false;
     }
     turnCredit += Math.min(1, (double) (nowNanos - restoredNanos) / RAMP_NANOS);

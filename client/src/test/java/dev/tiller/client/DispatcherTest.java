@@ -140,11 +140,12 @@ class DispatcherTest {
   }
 
   @Test
-  void serverThatPrefersOthersGetsRequestsOnlyToRenewThatOrIfTheyFail() {
+  void serverThatPrefersOthersGetsRequestsOnlyIfTheyFail() {
     FakeServer leader = servers.getFirst();
     leader.prefersOthers = true;
     runLoad(2500, 2);
-    assertThat(leader.receivedKeys).hasSizeBetween(3, 9);
+    assertThat(leader.receivedKeys).hasSizeBetween(1, 2);
+    assertThat(probeCount).isEqualTo(2);
 
     servers.subList(1, 5).forEach(server -> server.refusesConnections = true);
     runLoad(200, 2);
@@ -157,6 +158,17 @@ class DispatcherTest {
     leader.receivedKeys.clear();
     runLoad(1000, 2);
     assertThat(leader.receivedKeys).hasSize(400);
+  }
+
+  @Test
+  void silenceOfAServerThatPrefersOthersDelaysNoRequest() {
+    servers.getFirst().prefersOthers = true;
+    runLoad(100, 2);
+
+    servers.getFirst().paused = true;
+    runLoad(3000, 2);
+
+    assertThat(getMaxLatencyMillis()).isEqualTo(3);
   }
 
   @Test
