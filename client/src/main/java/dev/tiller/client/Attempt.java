@@ -31,6 +31,7 @@ final class Attempt implements Transport.Listener {
       boolean behindPredecessor) {
     this.call = call;
     this.route = route;
+    route.attemptCount++;
     this.sentNanos = sentNanos;
     this.resendCause = resendCause;
     this.behindPredecessor = behindPredecessor;
@@ -53,11 +54,13 @@ final class Attempt implements Transport.Listener {
 
   @Override
   public void onReply(HttpReply reply) {
+    route.attemptCount--;
     call.handleReply(this, reply);
   }
 
   @Override
   public void onFailure(Throwable cause, boolean sent) {
+    route.attemptCount--;
     call.handleFailure(this, cause, sent);
   }
 }

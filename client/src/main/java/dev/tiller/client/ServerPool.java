@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects the server for each attempt, among those that are not avoided. */
 final class ServerPool {
+  /** A larger difference between two servers' unanswered attempts is a queue on one of them. */
+  private static final int MAX_IMBALANCE_COUNT = 64;
+
   final List<ServerRoute> routes;
   private int healthyCount;
   private int nextIndex;
@@ -48,8 +51,26 @@ final class ServerPool {
     }
   }
 
-  /** Returns the next server in turn: a healthy one if possible, and then one that is not used. */
+  /**
+   * Returns the next server in turn, unless a healthy one has far fewer unanswered attempts. Equal
+   * turns alone would keep a backlog on the server that has it.
+   */
   ServerRoute selectRoute(Predicate<ServerRoute> isUsed, long nowNanos) {
+    ServerRoute next = selectNextRoute(isUsed, nowNanos);
+    ServerRoute idlest = next;
+    for (ServerRoute route : routes) {
+      if (route.attemptCount < idlest.attemptCount
+          && !route.isAvoided()
+          && !route.prefersOthers()
+          && !isUsed.test(route)) {
+        idlest = route;
+      }
+    }
+    return next.attemptCount - idlest.attemptCount > MAX_IMBALANCE_COUNT ? idlest : next;
+  }
+
+  /** Prefers a healthy server, and then one that is not used. */
+  private ServerRoute selectNextRoute(Predicate<ServerRoute> isUsed, long nowNanos) {
     ServerRoute best = routes.get(nextIndex);
     int bestRank = -1;
     int bestIndex = nextIndex;

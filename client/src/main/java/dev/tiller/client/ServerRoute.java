@@ -15,6 +15,9 @@ final class ServerRoute {
   /** The send time of the newest probe that found the server ready. */
   long newestPassedProbeNanos = -1;
 
+  /** The attempts that the server has not answered. */
+  int attemptCount;
+
   private boolean avoided;
   private long avoidanceNanos = MIN_AVOIDANCE_NANOS;
   private long avoidedNanos;

@@ -171,6 +171,20 @@ class DispatcherTest {
     assertThat(getMaxLatencyMillis()).isEqualTo(3);
   }
 
+  /** N891. */
+  @Test
+  void serverWithABacklogGetsNoRequestUntilTheOthersHaveNearlyAsMany() {
+    FakeServer busy = servers.getFirst();
+    busy.paused = true;
+    for (int count = 0; count < 1000; count++) {
+      startWrite();
+      nowMillis += 3;
+      servers.forEach(FakeServer::sendReply);
+    }
+
+    assertThat(busy.pending).hasSize(65);
+  }
+
   @Test
   void pausedServerDelaysFewRequestsBrieflyAndReturnsGraduallyAfterItResumes() {
     runLoad(500, 2);
