@@ -1,6 +1,6 @@
 # N891: after a failover, a burst of one job's changes waits many turns
 
-**Partly fixed.** One cause is removed and two remain. The fix was measured only in the simulator.
+**Partly fixed.** Two causes are removed, and the backlog is shorter. Their fixes were measured only in the simulator.
 
 ## Problem
 
@@ -56,9 +56,34 @@ Seeds 1 to 300 have the same history with and without the fix, so they do not te
 - **The pipeline's depth.** In the traces that I read, most of a long wait was on the servers. The depth starts at 128 and falls by 2 for each slow answer, and the real bursts had 22 changes. I did not vary it.
 - **The leader's turn of 16 as the main cause**, which was my first finding. It gives no 429, and in the real runs the acknowledgements show no gap after the 16th change.
 
+## An uneven backlog
+
+The client gave its servers equal turns, also when one had a long queue for permits and another none. With the script of `FailoverBacklogTest` and seeds 1 to 4, a burst's first change took about 300 ms or about 1,200.
+Now a server that has over 64 unanswered attempts more than another gives its turn to that one. The client follows the [leader's preference](leader-offload.md) in the last two rows.
+
+| Client | Refusals | The burst's last change, ms |
+|---|---|---|
+| Equal turns | 0, 0, 0, 6 | 426; 415; 1,078; 2,072 |
+| Equal turns, with the preference | 32, 0, 0, 95 | 1,435; 410; 1,085; 2,090 |
+| **Balanced** | 0, 0, 0, 0 | 1,369; 547; 1,033; 1,376 |
+
+## The backlog at full size
+
+The leader is killed under `mixed-wave`, in the [alternate runs](gateway-shards.md#at-full-size) of `8ce55ee2` and `295db426`. The latter has parallel rounds and the leader's handover, and not yet the balanced turns. Times are in ms.
+
+| | Before | After |
+|---|---|---|
+| From the kill to the election; from there to the first decision | 137, 88; 98, 72 | 117, 140; 106, 110; 95, 89 |
+| The median start in the three seconds that follow | 314, 219, 143; 321, 251, 81 | 287, 76, 30; 90, 18, 13; 226, 61, 26 |
+| The slowest start | 1,968; 687 | 585; 412; 516 |
+| Its acknowledgement | 1,936; 665 | 252; 196; 258 |
+
+Before, the leader's thread was 75% busy with the wave itself. A pause of 0.2 s leaves 400 changes, and they drain only at the capacity that the wave leaves over. The slowest starts were one job's, which waited for their acknowledgements.
+Now the backlog lasts about half as long, and half of the slowest wait follows the acknowledgement. The target of 250 is missed: the first decision alone comes 180 to 260 ms after the kill.
+
 ## Open
 
 - The 17th change of a burst still waits a second pass over the leader's queue (`FailoverBacklogTest`, expected to fail). A turn of 128 saves 0.3 to 0.8 s with five servers,
   but one job could then delay the others of its flow eight times as long, which `CommandRoundsTest` forbids. Its cost under sustained overload was not measured.
 - With pauses the fix does not lower the maximum. A successor follows its predecessor to a server without free permits, even when others have some, and hedges hold permits until they are answered.
-- All of this multiplies the backlog, which lasted seconds. Why the real leader drained it so slowly is not traced.
+- All of this multiplies the backlog, which lasted seconds.

@@ -18,6 +18,9 @@ One server and one client, with 256 updates of 4 KB in flight, to jobs without t
 | Chunks and their hashes | 10% | Cheaper with the encoded values |
 | HTTP/2 input | 10% | None |
 
+In three alternate runs a request took 173, 160 and 158 µs before the three changes, and 152, 150 and 139 after them, on a busy machine. They were not measured one by one.
+An item of a batch took 122, 110 and 107 µs before, and 113, 106 and 109 after, which is no measurable gain.
+
 ## Not built
 
 - **A hash of the body's bytes** would save the 11% that serialize the parsed body again. But a repeat may differ in white space and in the order of its fields, which the API promises,
@@ -25,11 +28,11 @@ One server and one client, with 256 updates of 4 KB in flight, to jobs without t
   enters the command after the hash is needed, and stored keys would need a second path.
 - **A larger HTTP/2 window.** I took the connection's window for the protocol's 64 KiB, which would admit 15 jobs in a round trip. The test that I wrote for the fix showed that Vert.x announces 16 MiB.
 - **Batching in the Java client.** A batch is not ordered with other requests, and has one key and one server, so hedges and each job's order would need a new endpoint. It would save
-  only the HTTP/2 part: an item of a batch costs two thirds of a request. At 500 requests a second to a server there is nothing to batch without a delay.
+  only the HTTP/2 part: an item of a batch costs three quarters of a request. At 500 requests a second to a server there is nothing to batch without a delay.
 - **A sliding window for a batch's items.** The barrier after 128 items makes the entries larger, and concurrent batches fill its gaps.
 
 ## Commands on the consensus thread
 
 Parsing forwarded commands was 10% of the leader's `peer-io` at 600 changes a second, and grows with the load, while the cost of each entry does not. Beyond 128 KiB of commands and plans in a tick,
 another thread parses them, in order. Below that a hand-off would add to every start. The decoded frame returns to the event loop, which is awake under such load, so the checks of the sender and its epoch stay where they were.
-Parsing on the replica's thread was no option, since that limits the cluster.
+Parsing on the replica's thread was no option, since that limits the cluster. The gain was not measured: the wave's 2,000 changes a second stay below the threshold.

@@ -20,8 +20,14 @@ A worker that came to the leader because its primary was late stays for 20 to 60
 The order in which standbys are replaced ignores the request. If it did not, a worker would close its connection to the leader, and open it again as a preferred one.
 
 **Clients.** Each successful response of the leader has `Tiller-Prefer-Other: true`. The Java client then sends that server only a readiness probe each second, unless it is hedging or the others fail.
-My first version let the preference expire after 1 s instead. After the leader's power loss, the client then sent it a third of its requests one second into the backlog, and the hedges took permits: `FailoverBacklogTest` had 14 refusals.
+My first version let the preference expire after 1 s instead, so a dead leader got a share of the requests one second into its failover's backlog.
+I blamed that for 14 refusals in `FailoverBacklogTest`, wrongly: with probes there were 32. They came from [an uneven backlog](bug-N891-burst-of-one-job-waits-many-turns.md#an-uneven-backlog).
 Nothing is refused or redirected, so other clients and load balancers work as before.
+
+## Result
+
+[At full size](gateway-shards.md#at-full-size) the leader's HTTP fell from 410 and 486 ms a second to 57, 235 and 47. Its loops for workers fell only from about 900, with the gateway thread, to 580 to 710.
+So it probably still had over half of its primaries 15 s after the setup; I did not count them. The setup overloads the cluster, every late report goes to the standbys too, and the leader often answers first (N980).
 
 ## Cost
 
