@@ -16,7 +16,7 @@ The leader served a fifth of the workers and of the requests, like any server. T
 With one other server the rule would give that server all the load, so it is off. It begins 2 s after the election, when the backlog should be gone.
 
 **Workers.** The request is a field of each grant. A new status for all connections would cost the new leader thousands of writes at once; with grants the moves spread over the 2 s between renewals.
-A worker that came to the leader because its primary was late stays for 20 to 60 s. Otherwise, with three servers, it would return to the slow follower every 2 s.
+A worker that came to the leader because its primary was late stays for 5 s. Otherwise, with three servers, it would return to the slow follower every 2 s.
 The order in which standbys are replaced ignores the request. If it did not, a worker would close its connection to the leader, and open it again as a preferred one.
 
 **Clients.** Each successful response of the leader has `Tiller-Prefer-Other: true`. The Java client then sends that server only a readiness probe each second, unless it is hedging or the others fail.
@@ -28,6 +28,7 @@ Nothing is refused or redirected, so other clients and load balancers work as be
 
 [At full size](gateway-shards.md#at-full-size) the leader's HTTP fell from 410 and 486 ms a second to 57, 235 and 47. Its loops for workers fell only from about 900, with the gateway thread, to 580 to 710.
 So it probably still had over half of its primaries 15 s after the setup; I did not count them. The setup overloads the cluster, every late report goes to the standbys too, and the leader often answers first (N980).
+Such a worker then stayed for 20 to 60 s. It now stays for 5 s, which only the simulator has tested.
 
 ## Cost
 

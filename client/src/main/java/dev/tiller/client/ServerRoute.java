@@ -59,7 +59,9 @@ final class ServerRoute {
     turnCredit = 0;
   }
 
-  /** Records whether a successful reply asks the client to use other servers, as a leader's does. */
+  /**
+   * Records whether a successful reply asks the client to use other servers, as a leader's does.
+   */
   void recordPreference(HttpReply reply) {
     if (reply.status() < 300) {
       prefersOthers = reply.headers().contains(ApiHeaders.PREFER_OTHER, "true");

@@ -35,7 +35,9 @@ public final class EmbeddedDispatcher {
       listener.onReply(
           new HttpReply(
               problem == null ? 200 : problem.status(),
-              new DefaultHttp2Headers().set(ApiHeaders.FINAL_REFUSAL, "true").setBoolean(ApiHeaders.PREFER_OTHER, prefersOthers),
+              new DefaultHttp2Headers()
+                  .set(ApiHeaders.FINAL_REFUSAL, "true")
+                  .setBoolean(ApiHeaders.PREFER_OTHER, prefersOthers),
               problem == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(problem)));
     }
 

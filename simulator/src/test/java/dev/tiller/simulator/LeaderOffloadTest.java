@@ -53,6 +53,26 @@ class LeaderOffloadTest extends DirectedTest {
 
   @Test
   void workerDoesNotReturnAtOnceToTheSlowGatewayThatItLeftForTheLeader() {
+    Machine machine = moveWorkerToLeader();
+
+    for (int count = 0; count < 45; count++) {
+      assertThat(machine.getAgent().getPrimaryServerId()).isEqualTo(cluster.findLeader().id);
+      cluster.runFor(100 * MILLISECOND);
+    }
+  }
+
+  /** N980. */
+  @Test
+  void workerLeavesTheLeaderSoonAfterOneLateAnswer() {
+    Machine machine = moveWorkerToLeader();
+
+    cluster.runFor(8 * SECOND);
+
+    assertThat(machine.getAgent().getPrimaryServerId()).isNotIn(0, cluster.findLeader().id);
+  }
+
+  /** Delays one worker's messages to the followers until the leader has answered a report. */
+  private Machine moveWorkerToLeader() {
     startCluster(3, WORKER_COUNT);
     int leaderId = cluster.findLeader().id;
     Machine machine =
@@ -66,14 +86,11 @@ class LeaderOffloadTest extends DirectedTest {
             cluster.getFollowers().stream().map(server -> server.hostId).toList(),
             0,
             200 * MILLISECOND);
-
-    runJob(setCpu(Jobs.createSystemJob("everywhere"), 1));
-
-    for (int count = 0; count < 100; count++) {
-      assertThat(machine.getAgent().getPrimaryServerId()).isEqualTo(leaderId);
-      cluster.runFor(100 * MILLISECOND);
-    }
+    execute(Jobs.putJob(setCpu(Jobs.createSystemJob("everywhere"), 1)));
+    cluster.runUntil(
+        "the leader is primary", SECOND, () -> machine.getAgent().getPrimaryServerId() == leaderId);
     heal.run();
+    return machine;
   }
 
   private List<Integer> listPrimaryIds() {

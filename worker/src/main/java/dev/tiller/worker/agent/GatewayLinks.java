@@ -57,6 +57,9 @@ final class GatewayLinks {
   private static final long MIN_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(20);
   private static final long MAX_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
+  /** Under load the leader often answers first, and would collect workers that stayed longer. */
+  private static final long HANDOVER_DELAY_NANOS = SECONDS.toNanos(5);
+
   private final boolean useStandby;
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -418,7 +421,7 @@ final class GatewayLinks {
 
   private void postponeMoves() {
     postponeRebalance();
-    handoverAtNanos = rebalanceAtNanos;
+    handoverAtNanos = loop.readNanos() + HANDOVER_DELAY_NANOS;
   }
 
   private void postponeRebalance() {
