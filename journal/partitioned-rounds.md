@@ -20,6 +20,48 @@ of the jobs keeps the log format, but it had no fairness, quotas, repeated keys,
 The prototype's **livelock** came from trying a rolled-back pass in its partition again. Here the repeat follows the join, serially, and a large job is bulk work, which is never partitioned.
 A rollback restores the slot flags that the pass had cleared.
 
+## Measurements
+
+On a quiet virtual machine with 32 vCPUs. **Each row is one run.** The loop harness at full size, three processes side by side, with temporary timers; µs for a change:
+
+| `tiller-bench loop` | Wall | Leader's thread | All threads | Submit and select | Route reports | Partitions | Join | Deferred calls | Serial steps |
+|---|---|---|---|---|---|---|---|---|---|
+| `--serial`, 50 changes a round | 206 | 203 | 205 | | | | | | |
+| Partitioned, 50 | 130 | 109 | 291 | 13 | 7 | 52 | 21 | 19 | 18 |
+| Partitioned, 20 | 153 | 138 | 305 | 16 | 7 | 54 | 28 | 21 | 26 |
+
+That is 1.6 times, for 42% more CPU; the prototype's repeat on a busy host had 1.5 to 2.9 without a fair queue. **0.8% of the steps were repeated serially.** The serial steps include the small rounds.
+Eight threads shorten the partitions' phase only about threefold. The likely cause, not confirmed, is that one update of 100 tasks takes as long as an average thread's whole part.
+
+| `mixed-wave`, full size, 24 s | Changes/s | Leader's thread, µs for a change | Its partition threads | Steps repeated | Cores busy |
+|---|---|---|---|---|---|
+| 2,000/s offered | 1,999; a start p50 12 ms, p99 74, max 256 | 394, with one partitioned round a second | | | 21 |
+| 8,000/s offered | **3,658** | 133, running 49% of the time | 192 | 1.1% | 26 |
+
+Neither had a violation, an election or a failed join. **The target of 7,000 is missed.** A change costs the machine 7 ms of CPU: 2.0 in the simulated workers, and 0.9 to 1.05 in each server, of which the leader's decisions are a third.
+At that cost 32 vCPUs allow 4,500 a second. The leader's thread alone would allow 7,500, which is a projection. The concurrent phases took 9 ms for a round of 57 changes, twice as long for a change as in the harness. Probably they wait for threads that compete with all the other processes.
+
+What the partitions gain by themselves: one later commit with and without them, `mixed-wave --scale 0.5` for 12 s, in alternate runs.
+
+| Offered | vCPUs that the host withheld | Partitioned | Serial | The leader's thread, µs for a change |
+|---|---|---|---|---|
+| 8,000/s | None | **5,255/s** | 3,747/s | 97, and 160 in partition threads; against 229 |
+| 8,000/s | 6.7; 5.2 | 3,062/s, and **one healthy task stopped** | 2,797/s | 126, and 202; against 258 |
+| 1,000/s | 0.2; 5.1 | A start p50 10.6 ms, p99 43 | p50 21.7, p99 94 | 528 against 559 |
+
+So they gain 1.4 times on a quiet host and 1.1 on a busy one, where a round took 13 ms. At this scale 2.5% of the steps were repeated.
+The run printed only the number of violations, so **the cause of that stop is unknown**. The pair at low load had unequal hosts, and shows only that the thread's cost is about the same; nearly all rounds are serial at such a load.
+On separate servers of 8 vCPUs, one run reached 5,580 changes a second, against 3,165 for 0.3.0; that includes the other changes of this release. The seven partition threads ran for 0.7 cores there, and waited for a CPU for 1.5.
+
+## Steps left to try
+
+- Fewer partition threads on a server whose cores are busy, because a barrier waits for each thread that has begun.
+- Send the partition with each report from its gateway, which removes the routing.
+- Create a request's evaluation, and match its early plan, in the partition: a third of the deferred calls.
+- Test a freed worker against the system jobs' standing requests off the leader's thread.
+- Overlap one round's join with the next round's partitions. Those read the workers and the queues, so it needs a snapshot of both.
+- Hash and encode by partition. The encoder's thread took 57 µs for a change, a fifth of its time, so this was not built.
+
 ## What failed
 
 - **Idempotency records written at the join**, as in the prototype. 28 of 300 simulator seeds failed: the model of jobs tells a user's revert from an automatic one by the record that follows the write.
@@ -30,6 +72,7 @@ A rollback restores the slot flags that the pass had cleared.
   Making `Holds.hasOwnVictims` read the queued holds halved the excess on the serial path, but changed no seed's outcome, and nothing on the partitioned path. Probably a plan, which that test does not guard, takes the capacity. It stays open.
 - **Steps left over from the serial phase kept the fair queue waiting.** With 100 workers, nearly all plans of a heavy flow conflict, and a light flow's job then missed its two rounds. Plans and passes now return to the fair queue; only commands wait ahead of it.
 - **Estimates that were never refunded** gave a light flow 1.26 to 1.31 times its share, because a returned step paid twice.
+- **A second way into the fair queue.** `returnItem` repeated the bookkeeping of `addItem`. A concurrent change added a count of priorities to `addItem` only, the two merged without a conflict, and a busy leader threw while it replaced lost tasks (N1100; 6 of 3,000 seeds).
 
 ## Tests
 
