@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -244,9 +245,18 @@ class StartLeaseTest extends DirectedTest {
     Machine machine = cluster.machines.getFirst();
     machine.dropsMessage = GatewayMessage::hasGrant;
     cluster.runFor(3_500 * MILLISECOND);
+    List<Slot> slotsWithEvent = new ArrayList<>();
+    cluster.committedLog.addObserver((entry, _, _) ->
+        entry.getTransactionsList().stream()
+            .flatMap(transaction -> transaction.getJobWritesList().stream())
+            .filter(write -> write.getUnreportedSlotIndexesCount() == 0)
+            .forEach(write -> slotsWithEvent.addAll(write.getPutSlotsList())));
 
     assertThat(measureStartNanos(getFollower(), "service")).isLessThan(20 * MILLISECOND);
     assertThat(getJob("service").slots().get(0).hasLastEnd()).isFalse();
+    assertThat(slotsWithEvent)
+        .filteredOn(slot -> slot.hasTask() && !Slots.isStarted(slot.getTask()))
+        .hasSize(1);
     machine.dropsMessage = _ -> false;
   }
 

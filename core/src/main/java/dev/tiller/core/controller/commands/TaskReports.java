@@ -297,11 +297,19 @@ public final class TaskReports {
       } else {
         changes.write.addPutSlots(slot);
       }
+      if (isOnlyAccepted(slot.getTask())) {
+        changes.write.addUnreportedSlotIndexes(slot.getIndex());
+      }
     }
     if (needsPass) {
       queue.markDirty(job.name(), lane);
     }
     return changes.write;
+  }
+
+  /** Such a report only ends the task's start lease, which users do not see. */
+  private static boolean isOnlyAccepted(Task task) {
+    return task.getReportNumber() > 0 && !Slots.isStarted(task) && task.getActivity().isEmpty();
   }
 
   /** Returns the lane for what follows from the slot's new state. */
