@@ -103,6 +103,11 @@ class SensitiveValuesTest {
                   .contains(failure.expectedText()));
     }
     waitUntil(() -> readAsDeployer("/v1/jobs/half").matches("(?s)(?=.*given up).*\"healthy\":1.*"));
+    Path release = Files.createDirectory(directory.resolve("release"));
+    Files.writeString(
+        release.resolve("job.yaml"), formatJob(new Failure("released", "", MISSING_PROGRAM)));
+    cli.runCommand("apply", "--namespace=team", "--release=team", release);
+    assertThat(readAsDeployer("/v1/releases/team")).contains("halted");
     cli.runSuccessfully("worker", "drain", "--detach", "worker-1");
   }
 
