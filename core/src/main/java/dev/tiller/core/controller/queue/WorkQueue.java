@@ -88,21 +88,30 @@ public final class WorkQueue {
         item.isCausedByFlow()
             ? findFlow(jobName)
             : new Flow(Flow.NO_NAMESPACE, "jobs of " + Namespaces.getNamespace(jobName));
-    if (!item.isBulk()) {
-      smallStepFlows.add(flow);
-    }
-    Object subject = item.getKind();
-    if (item.getPriority() != NO_PRIORITY) {
-      priorities.add(item.getPriority());
-      subject = new RankedKind(item.getKind(), item.getPriority());
-    }
-    return queue.addItem(flow, subject, new Queued(item, proposed.getNowNanos()), item.isBulk());
+    recordAddition(flow, item);
+    return queue.addItem(
+        flow, getSubject(item), new Queued(item, proposed.getNowNanos()), item.isBulk());
   }
 
   /** Puts a polled {@code item}, which is no bulk work, back ahead of the others of its kind. */
   public void returnItem(Flow flow, Item item) {
-    smallStepFlows.add(flow);
-    queue.addFirstItem(flow, item.getKind(), new Queued(item, proposed.getNowNanos()));
+    recordAddition(flow, item);
+    queue.addFirstItem(flow, getSubject(item), new Queued(item, proposed.getNowNanos()));
+  }
+
+  private static Object getSubject(Item item) {
+    return item.getPriority() == NO_PRIORITY
+        ? item.getKind()
+        : new RankedKind(item.getKind(), item.getPriority());
+  }
+
+  private void recordAddition(Flow flow, Item item) {
+    if (!item.isBulk()) {
+      smallStepFlows.add(flow);
+    }
+    if (item.getPriority() != NO_PRIORITY) {
+      priorities.add(item.getPriority());
+    }
   }
 
   public void addTask(Flow flow, Task task) {
