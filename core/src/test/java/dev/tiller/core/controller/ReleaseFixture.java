@@ -46,6 +46,7 @@ final class ReleaseFixture {
   private int uploadCount;
 
   ReleaseFixture() {
+    fleet.portCountPerWorker = 10;
     fleet.addWorkers(4, 100_000, "dc1");
   }
 

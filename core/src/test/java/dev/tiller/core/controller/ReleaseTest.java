@@ -34,6 +34,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReleaseTest {
   private static final ReleaseCommand.Empty EMPTY = ReleaseCommand.Empty.getDefaultInstance();
@@ -301,6 +302,39 @@ class ReleaseTest {
     assertThat(releases.checkUpload(createServices(11, "v1")).problems())
         .containsExactly(
             "the cpu quota of namespace=default is 1000m; together, the changes would raise the usage from 0m to 1100m");
+  }
+
+  @Test
+  @ExpectedToFail("N1045: the new job waits for the port, and the prune for the new job")
+  void renamedJobTakesOverItsStaticPort() {
+    startRenameOfJobWithStaticPort();
+
+    assertThat(releases.getCommands()).isEqualTo(Map.of("old", "stopped", "new", "v1"));
+    assertThat(fixture.getTasks("new")).hasSize(4);
+    assertThat(releases.getRelease().getStatus()).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void blockedReleaseSucceedsOnceThePrunedHolderOfItsStaticPortIsStopped() {
+    startRenameOfJobWithStaticPort();
+    assertThat(fixture.getTasks("new")).isEmpty();
+
+    fixture.stopJob("old", /* purge= */ false);
+
+    assertThat(releases.runUntilSettled()).isEqualTo(Status.SUCCEEDED);
+    assertThat(fixture.getTasks("new")).hasSize(4);
+  }
+
+  /** Renames a job that holds port 80 on each of the four workers, and lets a minute pass. */
+  private void startRenameOfJobWithStaticPort() {
+    JobSpec.Builder spec = createService("old", "v1").setCount(4);
+    spec.getTaskBuilder().getResourcesBuilder().addPortNames("http").addStaticPorts(80);
+    spec.getUpdateBuilder().setProgressDeadlineMs(600_000);
+    assertThat(releases.runApply(List.of(spec))).isEqualTo(Status.SUCCEEDED);
+    releases.startApply(List.of(spec.setName("new")), "old");
+    for (int round = 0; round < 240; round++) {
+      releases.runRound();
+    }
   }
 
   @Test
