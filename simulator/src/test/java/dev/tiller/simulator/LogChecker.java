@@ -53,11 +53,11 @@ final class LogChecker {
     this.availability = new AvailabilityChecker(tasks, log);
   }
 
-  /** Until this is called, any rejection, repair or reload is a violation. */
   boolean isDamageExpected() {
     return damageInjected;
   }
 
+  /** Until this is called, any rejection, repair or reload is a violation. */
   void expectDamage() {
     damageInjected = true;
   }

@@ -20,8 +20,7 @@ class SaturatedLinkTest {
   @Test
   void largeJobsOnSlowLinksCauseNoElection() {
     // If reports wait behind entries, about two of three histories have an election, and a seed's
-    // history
-    // changes with the code.
+    // history changes with the code.
     assertThat(
             LongStream.rangeClosed(1, 12)
                 .anyMatch(

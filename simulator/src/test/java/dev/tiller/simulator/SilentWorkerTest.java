@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** New tasks avoid the workers that have fallen silent, and only those. */
 class SilentWorkerTest extends DirectedTest {
@@ -59,6 +60,21 @@ class SilentWorkerTest extends DirectedTest {
     startFleet();
     // No server clears a loss in its first 11.2 s.
     cluster.runFor(6 * SECOND);
+
+    assertJobsStartWithinFiveSecondsOfALoss();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N1101: no loss is cleared in the first 11.2 s of a majority of the servers",
+      withExceptions = AssertionError.class)
+  void jobsStartWithinFiveSecondsOfALossSoonAfterTheServersStart() {
+    startFleet();
+
+    assertJobsStartWithinFiveSecondsOfALoss();
+  }
+
+  private void assertJobsStartWithinFiveSecondsOfALoss() {
     Runnable heal = isolateMachines(listMachines("dc0"));
 
     submitJobs(getFollower(), SECOND);

@@ -81,6 +81,23 @@ class AutomaticRevertTest {
     assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(budgetBytes);
   }
 
+  @Test
+  void revertToASystemJobAddsNoChargeForItsSlots() {
+    fleet.addWorkers(100, 1000, "dc1");
+    job.makeSystemJob();
+    spec.getUpdateBuilder().setMaxParallel(0);
+    fixture.stopJob(spec.getName(), /* purge= */ false);
+    job.runRelease("v1");
+    spec.setType(JobType.SERVICE).setCount(1);
+    job.storeRelease("v2");
+    fleet.reportEnds(fixture.findTasks(Slots::isStopping), StopReason.SCALED_DOWN);
+    long chargeBytes = StateBudget.getChargeBytes(fixture.getState());
+
+    assertThat(failRollout().getType()).isEqualTo(JobType.SYSTEM);
+    // The revert adds one version, of about 1 kB.
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(chargeBytes + 2_000);
+  }
+
   private long getCpuUsage() {
     return fixture.getState().getNamespaces().getUsage("default").getTotalCpuMillis(2);
   }

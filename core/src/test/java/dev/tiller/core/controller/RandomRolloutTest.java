@@ -286,6 +286,10 @@ class RandomRolloutTest {
     spec.clearPlacement().getTaskBuilder().clearResources();
     spec.getUpdateBuilder().setMaxSurge(0).setAutoPromote(true).setProgressDeadlineMs(600_000);
     if (job.submitRelease("last").getCode() == Code.CONFLICT) {
+      assertThat(job.getJob())
+          .matches(
+              current -> current.hasVolumes() || current.getSpec().getType() != spec.getType(),
+              "has volumes or another type");
       spec.setCount(spec.getType() == JobType.SYSTEM ? 3 : 0)
           .setType(spec.getCount() == 0 ? JobType.SYSTEM : JobType.SERVICE);
       job.submitRelease("last");

@@ -9,6 +9,7 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
@@ -244,5 +245,23 @@ class RerunTest {
     assertThat(job.getJob().record().getFinishedAtMs()).isPositive();
     assertThat(job.getJob().record().getFailed()).isFalse();
     assertThat(job.getJob().record().getBlockedReason()).isEmpty();
+  }
+
+  /** N214. */
+  @Test
+  void storedChangeOfTypeEndsARebalance() {
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    fixture.decideCommand(
+        Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(NAME)));
+    fleet.addWorkers(1, 10_000, "dc1");
+
+    spec.setType(JobType.BATCH);
+    job.storeRelease("v2");
+    long lastTaskId = fixture.getState().getLastTaskId();
+    fleet.reportUntilSettled();
+
+    assertThat(fixture.getTasks(NAME)).hasSize(3).allMatch(task -> task.getId() <= lastTaskId);
+    assertThat(job.getJob().record().getRebalanceSequence()).isZero();
   }
 }
