@@ -107,10 +107,13 @@ final class ElectionTimer {
     awaitLeader();
   }
 
-  /** Waits only briefly for a candidate that this server has refused. */
+  /**
+   * Waits only briefly for a candidate that this server has refused, also on slow disks: if a
+   * quorum has voted for it, that quorum refuses this server's pre-vote.
+   */
   void expectFailedElection() {
     enterPhase(Phase.SUSPECTING);
-    nextAttemptMillis = node.getMillis() + computeCandidateTimeoutMillis();
+    nextAttemptMillis = node.getMillis() + timing.getMinElectionTimeoutMillis() / 2;
   }
 
   /** Lets the other voters campaign first, even if their first election fails. */

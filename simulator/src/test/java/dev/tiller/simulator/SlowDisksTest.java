@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +70,19 @@ class SlowDisksTest extends DirectedTest {
 
     assertThat(cluster.committedLog.getLastTerm()).isEqualTo(term);
     cluster.servers.forEach(server -> server.disk.syncNanos = 0);
+  }
+
+  @Test
+  void writesResumeWithinTwoSecondsOfTheEndOfAStall() {
+    startCluster(5, 2);
+    runJob(Jobs.createService("service", 4));
+    for (int round = 0; round < 3; round++) {
+      Runnable resume = faults.stallAllDisks();
+      var _ = measureLongestGapNanos(cluster.servers, 25 * SECOND);
+      resume.run();
+
+      assertThat(measureLongestGapNanos(cluster.servers, 20 * SECOND)).isLessThan(2 * SECOND);
+    }
   }
 
   private void startWithSlowDisks(int serverCount, long syncMillis) {
