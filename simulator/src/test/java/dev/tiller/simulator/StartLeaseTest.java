@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A task whose start the servers have not recorded is replaced within seconds, and never doubled.
@@ -75,6 +76,24 @@ class StartLeaseTest extends DirectedTest {
     cluster.runFor(3 * SECOND);
 
     assertWholeLease(faults.isolateHost(machine.hostId));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N1060: the worker applies the start lease, and the servers the job's lease",
+      withExceptions = AssertionError.class)
+  void slotIsNotEmptyForAWholeLeaseIfOnlyTheConfirmationIsLost() {
+    startSettledCluster(3, 2);
+    cluster.machines.forEach(machine -> machine.dropsMessage = GatewayMessage::hasReportsApplied);
+    runJob(Jobs.createService("service", 1));
+    Runnable heal = faults.isolateHost(getRunning("service").getFirst().machine.hostId);
+    cluster.machines.forEach(machine -> machine.dropsMessage = _ -> false);
+
+    cluster.runFor(12 * SECOND);
+    List<Run> running = getRunning("service");
+    heal.run();
+
+    assertThat(running).hasSize(1);
   }
 
   /** The leader answers each batch, but the reports in it are lost. */
@@ -144,21 +163,17 @@ class StartLeaseTest extends DirectedTest {
   void applyRejectsTheLossOfAnUnconfirmedTaskWithinTheMargin() {
     startSettledCluster(3, 1);
     Runnable heal = submitAndCutOff(Jobs.createService("service", 1));
-    List<Attestation> early =
-        faults.getServerIds().stream()
-            .map(id ->
-                Faults.createFalseAttestation(id).toBuilder()
-                    .setElapsedMs(Leases.getExpiryMillis(Leases.START_LEASE_MILLIS) - 1)
-                    .build())
-            .toList();
-    new Damage(cluster).commitFalseLosses(cluster.findLeader(), early);
-    cluster.runFor(500 * MILLISECOND);
 
-    assertThat(cluster.committedLog.getRejectionReasons())
-        .singleElement()
-        .asString()
-        .contains("no majority attests");
+    assertLossIsRejected(Leases.getExpiryMillis(Leases.START_LEASE_MILLIS) - 1);
     heal.run();
+  }
+
+  @Test
+  void applyRejectsTheLossOfAConfirmedTaskAfterItsStartLease() {
+    startSettledCluster(3, 1);
+    runJob(Jobs.createService("service", 1));
+
+    assertLossIsRejected(Leases.getExpiryMillis(Leases.START_LEASE_MILLIS));
   }
 
   @Test
@@ -323,6 +338,22 @@ class StartLeaseTest extends DirectedTest {
     Runnable heal = faults.isolateHost(getRunning("service").getFirst().machine.hostId);
     cluster.machines.forEach(machine -> machine.dropsReport = _ -> false);
     return heal;
+  }
+
+  private void assertLossIsRejected(long attestedMillis) {
+    List<Attestation> early =
+        faults.getServerIds().stream()
+            .map(id ->
+                Faults.createFalseAttestation(id).toBuilder().setElapsedMs(attestedMillis).build())
+            .toList();
+
+    new Damage(cluster).commitFalseLosses(cluster.findLeader(), early);
+    cluster.runFor(500 * MILLISECOND);
+
+    assertThat(cluster.committedLog.getRejectionReasons())
+        .singleElement()
+        .asString()
+        .contains("no majority attests");
   }
 
   private void assertWholeLease(Runnable heal) {
