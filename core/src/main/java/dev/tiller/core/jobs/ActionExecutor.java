@@ -19,12 +19,12 @@ final class ActionExecutor {
   private final VacancyFiller filler;
 
   ActionExecutor(
-      ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
+      ProposedState proposed, JobGoal goal, TrackedJob tracked, JobEdit edit, VacancyFiller filler) {
     this.proposed = proposed;
     this.goal = goal;
     this.tracked = tracked;
     this.edit = edit;
-    this.filler = new VacancyFiller(proposed, queue, goal, tracked, edit);
+    this.filler = filler;
   }
 
   /** Executes {@code actions} in order, until the edit is full. The caller commits the edit. */

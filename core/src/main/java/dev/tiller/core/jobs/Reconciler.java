@@ -167,7 +167,8 @@ public final class Reconciler {
     } else {
       updateBlockedReason(edited, table);
       queue.setLarge(name, isLarge(table));
-      untrackIfAtRest(edited, tracked);
+ if (filler.hasChangedFacts()) { schedulePass(name, findNextDelayMillis(edited, tracked, /* mayStart= */ true)); }
+ untrackIfAtRest(edited, tracked);
     }
     return WorkerRequests.createRequests(proposed, edited, tracked);
   }
@@ -198,7 +199,8 @@ public final class Reconciler {
     long delayMillis = decision.delayMillis();
     if (!decision.actions().isEmpty()) {
       var edit = new JobEdit(proposed, goal, tracked, placements);
-      new ActionExecutor(proposed, queue, goal, tracked, edit).executeActions(decision.actions());
+      var filler = new VacancyFiller(proposed, queue, goal, tracked, edit);
+ new ActionExecutor(proposed, goal, tracked, edit, filler).executeActions(decision.actions());
       if (decision.actions().getFirst() instanceof JobAction.RolloutAction) {
         // The next decision sets again the timers that the job still needs.
         queue.cancelTimers(name);
@@ -207,18 +209,35 @@ public final class Reconciler {
       }
       delayMillis = edit.isFull() ? 0 : delayMillis;
       edited = commitEdit(goal, edit);
-      if (edit.hasEdits() && !refreshTable(edited, tracked)) {
-        continueLater(goal, tracked.table);
-        return;
-      }
+      if (filler.hasChangedFacts()) {
+ if (!refreshTable(edited, tracked)) { continueLater(goal, tracked.table); return; }
+ delayMillis = Math.min(delayMillis, findNextDelayMillis(edited, tracked, mayStart));
+ }
     }
     queue.setLarge(name, isLarge(tracked.table));
+    schedulePass(name, delayMillis);
+ finishPass(edited, tracked);
+  }
+
+  /**
+   * No report need follow an edit or a refusal, although it changes the facts. So the job is decided again, and needs
+   * another pass at once if that decision has actions.
+   */
+  private long findNextDelayMillis(JobGoal goal, TrackedJob tracked, boolean mayStart) {
+    JobDecision decision = JobDecision.decide(collectFacts(goal, tracked, mayStart), tracked.timers);
+    if (!decision.actions().isEmpty()) {
+      return 0;
+    }
+    setTimers(tracked, decision.timers());
+    return decision.delayMillis();
+  }
+
+  private void schedulePass(String name, long delayMillis) {
     if (delayMillis == 0) {
       queue.markDirty(name);
     } else if (delayMillis != JobDecision.NEVER) {
       queue.markDirtyAfter(name, delayMillis);
     }
-    finishPass(edited, tracked);
   }
 
   private JobFacts collectFacts(JobGoal goal, TrackedJob tracked, boolean mayStart) {

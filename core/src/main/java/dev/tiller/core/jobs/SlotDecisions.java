@@ -34,13 +34,7 @@ public final class SlotDecisions {
   }
 
   public void endShutdownDelays() {
-    if (table.hasAny(SlotFlag.SIGNAL_DUE.mask)) {
-      forEachSlot(
-          SlotFlag.SIGNAL_DUE,
-          slot -> decision.addSlotAction(slot.getIndex(), new JobAction.EndShutdownDelays(slot)));
-      // That is the slot's only action, so it postpones what else the slot needs.
-      decision.wakeAfter(0);
-    }
+    forEachSlot(SlotFlag.SIGNAL_DUE, slot -> decision.addSlotAction(slot.getIndex(), new JobAction.EndShutdownDelays(slot)));
   }
 
   /** Makes the stops that need no replacement, or cannot wait for one. */
@@ -186,9 +180,8 @@ public final class SlotDecisions {
   }
 
   /**
-   * Starts the tasks that need no search for a worker, and returns whether it tries any vacancy.
-   */
-  public boolean startLocalTasks() {
+   * Starts the tasks that need no search for a worker. */
+ public void startLocalTasks() {
     forEachSlot(
         SlotFlag.REPLACEABLE,
         slot -> decision.addSlotAction(slot.getIndex(), new JobAction.AddSuccessor(slot)));
@@ -196,19 +189,13 @@ public final class SlotDecisions {
     boolean skipsPending =
         table.hasAny(SlotFlag.UPDATE_PENDING.mask)
             && AvailabilityBudget.countMissingCanaries(goal, table) < 0;
-    int earlierCount = decision.getSlotActionCount();
+    
     for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0);
         index >= 0 && !decision.isFull() && !skipsPending;
         index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {
       decision.addSlotAction(index, new JobAction.StartOnOwnWorker(index));
     }
-    boolean triesVacancy = decision.getSlotActionCount() > earlierCount;
-    if (triesVacancy && goal.isLimitedToCanaries()) {
-      // A stable task that has just started may become a canary, and may fail before its first
-      // report.
-      decision.wakeAfter(0);
-    }
-    return triesVacancy;
+    
   }
 
   private void recordUpdate(Slot slot) {

@@ -31,6 +31,8 @@ final class VacancyFiller {
   /** How many more slots may start an unpromoted revision, other than their newest task's. */
   private int missingCanaryCount;
 
+ private boolean hasRefusals;
+
   VacancyFiller(
       ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
     this.proposed = proposed;
@@ -41,6 +43,11 @@ final class VacancyFiller {
     this.edit = edit;
     this.missingCanaryCount =
         table.isCurrent() ? AvailabilityBudget.countMissingCanaries(goal, table) : -1;
+  }
+
+  /** Returns whether the edit, or a worker's refusal of a start, has changed the job's facts. */
+  boolean hasChangedFacts() {
+    return hasRefusals || edit.hasEdits();
   }
 
   /** Gives the stopping task of {@code slot} a successor, if that fits its worker. */
@@ -213,7 +220,8 @@ final class VacancyFiller {
 
   /** A rollback restores {@code flag}, so that the repeated step attempts the slot again. */
   private void recordRefusal(int index, SlotFlag flag) {
-    table.recordRefusal(index, flag);
+    hasRefusals = true;
+ table.recordRefusal(index, flag);
     proposed.addUndoAction(() -> table.invalidateSlot(index));
   }
 }

@@ -198,6 +198,6 @@ class StoredRolloutTest {
 
     assertThat(job.listCommands())
         .startsWith(datacenter.equals("dc2") ? "v2" : "v3")
-        .hasSize(datacenter.equals("dc2") ? 3 : 1);
+        .hasSize(datacenter.equals("dc2") ? 2 : 1);
   }
 }

@@ -44,10 +44,7 @@ public final class PerWorkerDecider implements Rollouts.Rules {
       slots.updateTasks(table.hasAny(SlotFlag.UPDATED.mask) || !goal.isTargetUnproven());
       slots.restartUnhealthyTasks();
     }
-    if (facts.mayStart() && slots.startLocalTasks()) {
-      // A slot that does not fit its worker changes no record, but may let the rollout succeed.
-      decision.wakeAfter(0);
-    }
+    if (facts.mayStart()) { slots.startLocalTasks(); }
   }
 
   @Override
