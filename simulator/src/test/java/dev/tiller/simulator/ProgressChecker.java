@@ -382,16 +382,14 @@ final class ProgressChecker {
                 .noneMatch(worker -> isEligible(worker, fallback.version().getSpec())));
   }
 
-  /** Returns whether a held rollout has taken the empty {@code slot}, and has not given it back. */
+  /** Returns whether the empty {@code slot} has run the version of a held rollout, and keeps it. */
   private static boolean keepsNewVersion(JobState job, Slot slot) {
     if (slot == null) {
       return false;
     }
     Rollout rollout = job.record().getRollout();
-    if (slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()) {
-      return slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0;
-    }
-    return slot.getLastEnd().getReason() == StopReason.UPDATED && rollout.getPromoted();
+    return slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()
+ && (slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0);
   }
 
   private boolean mayStartFallback(JobState job, Fallback fallback, List<WorkerState> ownWorkers) {
