@@ -1,5 +1,7 @@
 # N254: a service that becomes a system job did not restart every old task before the promotion
 
+**Closed in 0.4.0** by [explicit rollouts](explicit-rollouts.md): a live job's type cannot change. The text below describes 0.3.0.
+
 **Found by** an independent tester of the fixes (a model), on real processes.
 
 **Cause.** A system job's slot started only on the worker whose id is its index. If that worker was absent, or the stable version

@@ -1,4 +1,6 @@
-# N565: a late canary that fitted nowhere left its slot empty (partly fixed)
+# N565: a late canary that fitted nowhere left its slot empty
+
+**Closed in 0.4.0** by [explicit rollouts](explicit-rollouts.md): a rollout awaits promotion only while its canaries are healthy. The text below describes 0.3.0.
 
 **Found by** the simulator, in 6 of 38,000 new seeds.
 

@@ -1,4 +1,6 @@
-# N587: a blocked job takes the capacity that was freed for a system version (partly fixed)
+# N587: a blocked job takes the capacity that was freed for a system version
+
+**Closed in 0.4.0** by [explicit rollouts](explicit-rollouts.md): a live job's type cannot change. The text below describes 0.3.0.
 
 **Found by** an independent tester of the fixes (a model), on real processes. The fix of N560 had made it worse.
 

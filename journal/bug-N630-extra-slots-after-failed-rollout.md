@@ -1,5 +1,7 @@
 # N630: a failed rollout keeps too many extra slots
 
+**Closed in 0.4.0** by [explicit rollouts](explicit-rollouts.md): a rebalance with extra slots has a deadline. The text below describes 0.3.0.
+
 **Found by** the simulator at `8ea7831e`, in the seeds 7112275 and 7317794. **Open; it was not run on real processes.**
 
 **Symptom.** A rollout failed without a revert, after a rebalance. One slot stayed empty, because the new version fitted nowhere. Two extra slots kept running, one of them with the failed version.

@@ -1,5 +1,7 @@
 # N632: a blocked job is not placed promptly
 
+**Closed in 0.4.0** by [explicit rollouts](explicit-rollouts.md): a job requests workers for each revision separately; N870's seed was not replayed. The text below describes 0.3.0.
+
 **Found by** the simulator at `8ea7831e`, in the seed 7001185. **Open; it was not run on real processes.**
 
 **Symptom.** A blocked job fitted on a worker for more log entries than `FairnessChecker` allows, without being placed. The run ends there, so the length of the wait is unknown.

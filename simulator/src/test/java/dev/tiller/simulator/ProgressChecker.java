@@ -389,7 +389,7 @@ final class ProgressChecker {
     }
     Rollout rollout = job.record().getRollout();
     return slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()
- && (slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0);
+        && (slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0);
   }
 
   private boolean mayStartFallback(JobState job, Fallback fallback, List<WorkerState> ownWorkers) {

@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.jobs.versions.AutomaticReverts;
 import dev.tiller.core.model.Job;
@@ -19,7 +18,11 @@ final class ActionExecutor {
   private final VacancyFiller filler;
 
   ActionExecutor(
-      ProposedState proposed, JobGoal goal, TrackedJob tracked, JobEdit edit, VacancyFiller filler) {
+      ProposedState proposed,
+      JobGoal goal,
+      TrackedJob tracked,
+      JobEdit edit,
+      VacancyFiller filler) {
     this.proposed = proposed;
     this.goal = goal;
     this.tracked = tracked;

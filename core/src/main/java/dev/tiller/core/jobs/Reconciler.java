@@ -167,8 +167,10 @@ public final class Reconciler {
     } else {
       updateBlockedReason(edited, table);
       queue.setLarge(name, isLarge(table));
- if (filler.hasChangedFacts()) { schedulePass(name, findNextDelayMillis(edited, tracked, /* mayStart= */ true)); }
- untrackIfAtRest(edited, tracked);
+      if (filler.hasChangedFacts()) {
+        schedulePass(name, findNextDelayMillis(edited, tracked, /* mayStart= */ true));
+      }
+      untrackIfAtRest(edited, tracked);
     }
     return WorkerRequests.createRequests(proposed, edited, tracked);
   }
@@ -200,7 +202,7 @@ public final class Reconciler {
     if (!decision.actions().isEmpty()) {
       var edit = new JobEdit(proposed, goal, tracked, placements);
       var filler = new VacancyFiller(proposed, queue, goal, tracked, edit);
- new ActionExecutor(proposed, goal, tracked, edit, filler).executeActions(decision.actions());
+      new ActionExecutor(proposed, goal, tracked, edit, filler).executeActions(decision.actions());
       if (decision.actions().getFirst() instanceof JobAction.RolloutAction) {
         // The next decision sets again the timers that the job still needs.
         queue.cancelTimers(name);
@@ -210,21 +212,25 @@ public final class Reconciler {
       delayMillis = edit.isFull() ? 0 : delayMillis;
       edited = commitEdit(goal, edit);
       if (filler.hasChangedFacts()) {
- if (!refreshTable(edited, tracked)) { continueLater(goal, tracked.table); return; }
- delayMillis = Math.min(delayMillis, findNextDelayMillis(edited, tracked, mayStart));
- }
+        if (!refreshTable(edited, tracked)) {
+          continueLater(goal, tracked.table);
+          return;
+        }
+        delayMillis = Math.min(delayMillis, findNextDelayMillis(edited, tracked, mayStart));
+      }
     }
     queue.setLarge(name, isLarge(tracked.table));
     schedulePass(name, delayMillis);
- finishPass(edited, tracked);
+    finishPass(edited, tracked);
   }
 
   /**
-   * No report need follow an edit or a refusal, although it changes the facts. So the job is decided again, and needs
-   * another pass at once if that decision has actions.
+   * No report need follow an edit or a refusal, although it changes the facts. So the job is
+   * decided again, and needs another pass at once if that decision has actions.
    */
   private long findNextDelayMillis(JobGoal goal, TrackedJob tracked, boolean mayStart) {
-    JobDecision decision = JobDecision.decide(collectFacts(goal, tracked, mayStart), tracked.timers);
+    JobDecision decision =
+        JobDecision.decide(collectFacts(goal, tracked, mayStart), tracked.timers);
     if (!decision.actions().isEmpty()) {
       return 0;
     }

@@ -34,7 +34,9 @@ public final class SlotDecisions {
   }
 
   public void endShutdownDelays() {
-    forEachSlot(SlotFlag.SIGNAL_DUE, slot -> decision.addSlotAction(slot.getIndex(), new JobAction.EndShutdownDelays(slot)));
+    forEachSlot(
+        SlotFlag.SIGNAL_DUE,
+        slot -> decision.addSlotAction(slot.getIndex(), new JobAction.EndShutdownDelays(slot)));
   }
 
   /** Makes the stops that need no replacement, or cannot wait for one. */
@@ -179,9 +181,8 @@ public final class SlotDecisions {
     }
   }
 
-  /**
-   * Starts the tasks that need no search for a worker. */
- public void startLocalTasks() {
+  /** Starts the tasks that need no search for a worker. */
+  public void startLocalTasks() {
     forEachSlot(
         SlotFlag.REPLACEABLE,
         slot -> decision.addSlotAction(slot.getIndex(), new JobAction.AddSuccessor(slot)));
@@ -189,13 +190,12 @@ public final class SlotDecisions {
     boolean skipsPending =
         table.hasAny(SlotFlag.UPDATE_PENDING.mask)
             && AvailabilityBudget.countMissingCanaries(goal, table) < 0;
-    
+
     for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0);
         index >= 0 && !decision.isFull() && !skipsPending;
         index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {
       decision.addSlotAction(index, new JobAction.StartOnOwnWorker(index));
     }
-    
   }
 
   private void recordUpdate(Slot slot) {

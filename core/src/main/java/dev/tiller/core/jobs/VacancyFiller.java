@@ -31,7 +31,7 @@ final class VacancyFiller {
   /** How many more slots may start an unpromoted revision, other than their newest task's. */
   private int missingCanaryCount;
 
- private boolean hasRefusals;
+  private boolean hasRefusals;
 
   VacancyFiller(
       ProposedState proposed, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
@@ -221,7 +221,7 @@ final class VacancyFiller {
   /** A rollback restores {@code flag}, so that the repeated step attempts the slot again. */
   private void recordRefusal(int index, SlotFlag flag) {
     hasRefusals = true;
- table.recordRefusal(index, flag);
+    table.recordRefusal(index, flag);
     proposed.addUndoAction(() -> table.invalidateSlot(index));
   }
 }

@@ -1,17 +1,21 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.model.Command;
-import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.placement.search.InlinePlanners;
-import java.util.List;
-import dev.tiller.core.decision.ProposedState;
-import java.util.Random;
 import dev.tiller.core.controller.queue.StepListener;
-/** A new leader on a given state, without the second replica that makes {@link ControllerFixture} slower. */
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.placement.search.InlinePlanners;
+import dev.tiller.core.state.ClusterState;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * A new leader on a given state, without the second replica that makes {@link ControllerFixture}
+ * slower.
+ */
 final class SearchedLeader {
   private static final int MAX_ROUND_COUNT = 200;
- private static final int PLANNING_MILLIS = 100;
+  private static final int PLANNING_MILLIS = 100;
 
   private final ProposedState proposed;
   private final Controller controller;
@@ -22,7 +26,9 @@ final class SearchedLeader {
     proposed = new ProposedState(state, 1, 1);
     proposed.setTime(nowMillis * 1_000_000, nowMillis);
     var planners = new InlinePlanners(proposed, new Random(1));
-    controller = new Controller(proposed, planners, new Random(1), new ControllerCounters(_ -> {}), StepListener.NONE);
+    controller =
+        new Controller(
+            proposed, planners, new Random(1), new ControllerCounters(_ -> {}), StepListener.NONE);
     planners.setPlanReceiver(controller::addPlan);
     runUntilSettled();
   }

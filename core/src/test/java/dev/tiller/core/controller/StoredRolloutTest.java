@@ -83,6 +83,22 @@ class StoredRolloutTest {
   }
 
   @Test
+  void canaryThatAScaleDownRemovedIsNoCanaryAfterAScaleUp() {
+    job.addVolume();
+    job.runRelease("v2");
+    fleet.reportHealth(job.getTask(2), false);
+    job.spec.getUpdateBuilder().setCanary(1);
+    job.runRelease("v3");
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v3");
+
+    fleet.scaleJob(NAME, 2);
+    fleet.scaleJob(NAME, 3);
+    fleet.reportUntilSettled();
+
+    assertThat(job.listCommands()).containsExactly("v3", "v2", "v2");
+  }
+
+  @Test
   void slotThatASupersededRolloutVacatedStartsTheStableVersion() {
     vacateSlots(1);
 

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Records workers' reports of their tasks, with one write for each job. */
 public final class TaskReports {
@@ -285,11 +286,11 @@ public final class TaskReports {
   private JobWrite.Builder finishWrite(JobChanges changes) {
     JobState job = changes.job;
     Lane lane = Lane.RESTARTS;
-    boolean needsPass =
-        changes.write.getEndedTasksCount() > 0 || trackedJobs.findJob(job.name()) != null;
+    boolean isTracked = trackedJobs.findJob(job.name()) != null;
+    boolean needsPass = false;
     for (Slot slot : changes.slots.values()) {
       lane = Comparators.min(lane, getLane(slot));
-      needsPass |= slot.getTask().getCheckFailure() == CheckFailure.AT_THRESHOLD;
+      needsPass |= changesFacts(job.slots().get(slot.getIndex()), slot, isTracked);
       boolean needless =
           job.record().getPurged() || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN;
       if (!slot.hasTask() && needless && !slot.hasVolume()) {
@@ -313,6 +314,23 @@ public final class TaskReports {
   }
 
   /** Returns the lane for what follows from the slot's new state. */
+  /** No decision depends on a task's start, or on the exit of a predecessor that has no delay. */
+  private static boolean changesFacts(@Nullable Slot old, Slot slot, boolean isTracked) {
+    Task task = slot.getTask();
+    if (old == null
+        || old.getTask().getId() != task.getId()
+        || task.getCheckFailure() == CheckFailure.AT_THRESHOLD) {
+      return true;
+    }
+    Task oldTask = old.getTask();
+    return oldTask.getStopReason() != task.getStopReason()
+        || (isTracked
+            && (oldTask.getHealthy() != task.getHealthy()
+                || oldTask.getCheckFailure() != task.getCheckFailure()))
+        || (old.getPredecessorsCount() != slot.getPredecessorsCount()
+            && (Slots.isStopping(task) || Slots.getLiveTask(old, 0).getShutdownDelayMs() > 0));
+  }
+
   private static Lane getLane(Slot slot) {
     return switch (slot.getLastEnd().getReason()) {
       case UPDATED, SCALED_DOWN, JOB_STOPPED -> Lane.CHANGES;

@@ -44,7 +44,9 @@ public final class PerWorkerDecider implements Rollouts.Rules {
       slots.updateTasks(table.hasAny(SlotFlag.UPDATED.mask) || !goal.isTargetUnproven());
       slots.restartUnhealthyTasks();
     }
-    if (facts.mayStart()) { slots.startLocalTasks(); }
+    if (facts.mayStart()) {
+      slots.startLocalTasks();
+    }
   }
 
   @Override

@@ -27,13 +27,15 @@ public final class DesiredRevisions {
   }
 
   /**
-   * A slot keeps the revision of its newest task. Up to version 0.3.0, an update left only its stop
-   * reason, and a return to the stable version only cleared the failure count.
+   * A slot keeps the revision of its newest task, unless a scale-down has removed it. Up to version
+   * 0.3.0, an update left only its stop reason, and a return to the stable version only cleared the
+   * failure count.
    */
   private static boolean inferFromLastTask(JobState job, Slot slot, long currentRevision) {
     if (slot.hasTask()) {
-      return slot.getTask().getStopReason() == StopReason.UPDATED
-          || slot.getTask().getRevision() == currentRevision;
+      StopReason reason = slot.getTask().getStopReason();
+      return reason == StopReason.UPDATED
+          || (slot.getTask().getRevision() == currentRevision && reason != StopReason.SCALED_DOWN);
     }
     TaskEnd end = slot.getLastEnd();
     boolean isRestored =
@@ -41,6 +43,8 @@ public final class DesiredRevisions {
             && slot.getRestoredRolloutVersion() == job.record().getRollout().getVersion()
             && slot.getFailureCount() == 0;
     return end.getReason() == StopReason.UPDATED
-        || (end.getRevision() == currentRevision && !isRestored);
+        || (end.getRevision() == currentRevision
+            && !isRestored
+            && end.getReason() != StopReason.SCALED_DOWN);
   }
 }
