@@ -113,5 +113,8 @@ No other task stopped, and the cluster reported no repair. That build was step 3
 
 ## Open seeds
 
-Later runs on other builds had two seeds in which a slot stayed empty for 120 s although it fitted (N1020). In one, a failed rollout had vacancies of both revisions.
-In the other, the only usable worker was held for earlier jobs, as in N870.
+3,000 seeds from 200000 had two failures. One was the checker's old rule again. In the other, damage had deleted a job's current version, and a submission then changed its type within the run.
+Such a submission now begins a new run.
+
+On a later build, with other changes to the leader, two of about 1,300 seeds failed without a known cause (N1020). In 100160 a slot stayed empty for 120 s while its only usable worker was held for earlier jobs, as in N870.
+In 101271 a job stayed blocked although it fitted. They have no test, because the seeds shift with every change.

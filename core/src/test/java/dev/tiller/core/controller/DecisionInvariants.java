@@ -173,7 +173,7 @@ final class DecisionInvariants {
     require(extraCount <= coveredCount, "an extra slot covers no slot");
     // After a scale-down, a former extra slot may cover one slot while a new one starts.
     require(
-        extraCount <= (3 - spec.getCount() + 1) * spec.getUpdate().getMaxSurge(),
+        extraCount <= (3L - spec.getCount() + 1) * spec.getUpdate().getMaxSurge(),
         "the extra slots exceed max_surge");
   }
 

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +61,22 @@ class TypeChangeTest {
     job.runRelease("v2");
 
     assertThat(job.listCommands()).hasSize(newType == JobType.SYSTEM ? 3 : 4).containsOnly("v2");
+  }
+
+  @Test
+  void jobThatHasLostItsCurrentVersionBeginsANewRunWithAnotherType() {
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    job.fixture.proposed.commitTransaction(
+        Transaction.newBuilder()
+            .setRepair(true)
+            .addJobWrites(JobWrite.newBuilder().setName(NAME).addDeletedVersions(2))
+            .build());
+    job.makeSystemJob();
+    job.spec.getUpdateBuilder().setCanary(1);
+    job.runRelease("v3");
+
+    assertThat(job.listCommands()).containsExactly("v3", "v3", "v3");
   }
 
   @Test

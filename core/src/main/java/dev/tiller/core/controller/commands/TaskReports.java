@@ -313,7 +313,6 @@ public final class TaskReports {
     return task.getReportNumber() > 0 && !Slots.isStarted(task) && task.getActivity().isEmpty();
   }
 
-  /** Returns the lane for what follows from the slot's new state. */
   /** No decision depends on a task's start, or on the exit of a predecessor that has no delay. */
   private static boolean changesFacts(@Nullable Slot old, Slot slot, boolean isTracked) {
     Task task = slot.getTask();
@@ -331,6 +330,7 @@ public final class TaskReports {
             && (Slots.isStopping(task) || Slots.getLiveTask(old, 0).getShutdownDelayMs() > 0));
   }
 
+  /** Returns the lane for what follows from the slot's new state. */
   private static Lane getLane(Slot slot) {
     return switch (slot.getLastEnd().getReason()) {
       case UPDATED, SCALED_DOWN, JOB_STOPPED -> Lane.CHANGES;

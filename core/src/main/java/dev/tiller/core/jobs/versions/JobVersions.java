@@ -58,7 +58,7 @@ public final class JobVersions {
     boolean newRun =
         old.record().getVersion() == 0
             || old.record().getStopped()
-            || TypeChanges.isChangeOfFinishedJob(old, spec)
+            || TypeChanges.beginsRun(old, spec)
             || (old.isVisible()
                 && JobSpecs.isTemplate(old.getSpec())
                 && !JobSpecs.isTemplate(spec));

@@ -30,9 +30,14 @@ public final class TypeChanges {
             .formatted(job.name(), formatType(oldType), formatType(type));
   }
 
-  /** Returns whether {@code spec} begins a new run because its type is not that of {@code job}. */
-  static boolean isChangeOfFinishedJob(JobState job, JobSpec spec) {
-    return job.isVisible() && !isLive(job) && job.getSpec().getType() != spec.getType();
+  /**
+   * Returns whether {@code spec} begins a new run, because {@code job} has another type, and has
+   * finished or has lost its current version.
+   */
+  static boolean beginsRun(JobState job, JobSpec spec) {
+    return !isLive(job)
+        && !job.versions().isEmpty()
+        && job.versions().getLast().getSpec().getType() != spec.getType();
   }
 
   private static boolean isLive(JobState job) {
