@@ -14,7 +14,7 @@ The work took four steps, each compared with its predecessor in the simulator.
 | 1. No change of type | 7,209 | 52 | 1 of 3,000 failed (100187, see [rebalances](#rebalances)); 121,998 starts |
 | 2. Stored intent, a request for each revision | 7,236 | 52 | 0 of 3,000; 123,679 starts |
 | 3. A pure decision | 7,957 | 52 | 1 of 3,000 (102039), then 0 of 3,000 with its fix; 120,837 starts |
-| 4. The search, and its fixes | about 7,970 | 52 | 1 of 3,000: the checker still expected the rule that 102039 had changed. [Open seeds](#open-seeds) |
+| 4. The search, and its fixes | 7,990 | 52 | 1 of 3,000: the checker still expected the rule that 102039 had changed. [Open seeds](#open-seeds) |
 
 The comparison is of failures and totals. Other changes of the same hours shifted the seeds, so no two rows replay the same histories.
 
@@ -116,5 +116,5 @@ No other task stopped, and the cluster reported no repair. That build was step 3
 3,000 seeds from 200000 had two failures. One was the checker's old rule again. In the other, damage had deleted a job's current version, and a submission then changed its type within the run.
 Such a submission now begins a new run.
 
-On a later build, with other changes to the leader, two of about 1,300 seeds failed without a known cause (N1020). In 100160 a slot stayed empty for 120 s while its only usable worker was held for earlier jobs, as in N870.
+On a later build, with other changes to the leader, two of 3,000 seeds failed without a known cause (N1020), beside seven for an exception in `WorkQueue` that is fixed. In 100160 a slot stayed empty for 120 s while its only usable worker was held for earlier jobs, as in N870.
 In 101271 a job stayed blocked although it fitted. They have no test, because the seeds shift with every change.
