@@ -130,6 +130,21 @@ The two slowest later starts were of one job. The next eight, of 3.3 to 3.9 s, c
 
 I expected the second row to suffice. But the backlog was not in the queue: the scan recorded losses no faster than they were replaced, in the order of the workers, and each round did both.
 
+### Off by default
+
+The safeguards above were not enough. With them, real processes stopped healthy tasks in every kind of overload:
+
+| Run | Healthy tasks stopped |
+|---|---|
+| `mixed-wave` at 8,000 changes/s on separate machines, whose hosts withheld up to half of the CPU | 22 of 749,000 starts; 0 in three runs without start leases. Their ages were not recorded |
+| `slow-disks --scale 0.25` | 62; the two that were printed belonged to the setup, before any fault |
+| `site-loss`, `chaos` and `wave --with all` at scale 0.05, on a loaded machine | 25, 20 and 77; those printed stopped 1 to 2 s after their start |
+
+Evidence of past speed says nothing about the next second. I tried the alternative, to always wait for the confirmation. It fails `RedundantPathsTest`: behind a faulty primary the report waits for the hedging timeout, so a start takes 52 to 54 ms against a bound of 5.
+
+So a worker now opts in, with `meta.start_lease=true`, and [N704's rest](bug-N704-silent-worker-gets-tasks.md) is open again. The simulator's workers opt in, because that is the harder case; the benchmark's do not.
+The next design is to always wait, and to send the first report on every connection. That stops no task, needs no clock, and would delete `StartLeaseTiming`. It costs one commit for each start in a new slot.
+
 ## Not covered
 
 Besides the [model's limits](lease-promises.md#not-covered): the choice of the next worker, attempts and `at_most_once`, volumes, a downgrade of the agent and the timing of the agent.

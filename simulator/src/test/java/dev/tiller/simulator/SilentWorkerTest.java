@@ -55,6 +55,8 @@ class SilentWorkerTest extends DirectedTest {
     heal.run();
   }
 
+  private boolean usesStartLeases = true;
+
   @Test
   void jobsOfTheFirstSecondAfterTheLossStartWithinFiveSeconds() {
     startFleet();
@@ -70,6 +72,18 @@ class SilentWorkerTest extends DirectedTest {
       withExceptions = AssertionError.class)
   void jobsStartWithinFiveSecondsOfALossSoonAfterTheServersStart() {
     startFleet();
+
+    assertJobsStartWithinFiveSecondsOfALoss();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N704: by default, a task that is sent to a silent worker waits for its lease",
+      withExceptions = AssertionError.class)
+  void jobsStartWithinFiveSecondsOfALossByDefault() {
+    usesStartLeases = false;
+    startFleet();
+    cluster.runFor(6 * SECOND);
 
     assertJobsStartWithinFiveSecondsOfALoss();
   }
@@ -307,7 +321,7 @@ class SilentWorkerTest extends DirectedTest {
           Cluster.createWorkerInfo(index).toBuilder().setDatacenter("dc" + index % 3);
       info.setAttributes(
           0, Variable.newBuilder().setName("meta.rack").setValue("r" + index / 3 / RACK_SIZE));
-      cluster.addMachine(info.build());
+      cluster.addMachine(usesStartLeases ? info.build() : Cluster.disableStartLeases(info.build()));
     }
     faults = new Faults(cluster);
     configureNetwork.run();

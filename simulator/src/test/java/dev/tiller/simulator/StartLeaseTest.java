@@ -5,6 +5,7 @@ import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Slot;
@@ -57,9 +58,20 @@ class StartLeaseTest extends DirectedTest {
   }
 
   @Test
+  void taskHasNoStartLeaseByDefault() {
+    startSettledCluster(3, 0);
+    cluster.addMachine(Cluster.disableStartLeases(Cluster.createWorkerInfo(0))).start();
+    cluster.runFor(SECOND);
+    assertWholeLease(submitAndCutOff(Jobs.createService("service", 1)));
+  }
+
+  @Test
   void taskOnAnOldWorkerHasNoStartLease() {
     startSettledCluster(3, 0);
-    WorkerInfo info = Cluster.createWorkerInfo(0).toBuilder().clearAttributes().build();
+    WorkerInfo.Builder builder = Cluster.createWorkerInfo(0).toBuilder();
+    int promisesIndex =
+        builder.getAttributesList().indexOf(Capabilities.createAttribute(Capabilities.PROMISES));
+    WorkerInfo info = builder.removeAttributes(promisesIndex).build();
     cluster.addMachine(info).start();
     cluster.runFor(SECOND);
     assertWholeLease(submitAndCutOff(Jobs.createService("service", 1)));

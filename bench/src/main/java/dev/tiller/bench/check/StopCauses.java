@@ -38,7 +38,7 @@ final class StopCauses {
   }
 
   boolean explainsStop(TaskRecord task, TraceJob job) {
-    if (isLeaseAtRisk(task.worker, task.stopUs, job) || wasCutOffAtStart(task)) {
+    if (isLeaseAtRisk(task.worker, task.stopUs, job)) {
       return true;
     }
     long deliveryUs = task.stopUs - findEarliestOrderUs(task, REACTION_US);
@@ -74,14 +74,6 @@ final class StopCauses {
       }
     }
     return orderUs;
-  }
-
-  /** Whether the task's start lease may have ended because no confirmation could reach it. */
-  private boolean wasCutOffAtStart(TaskRecord task) {
-    return task.reason == StopReason.LEASE_EXPIRED
-        && task.stopUs - task.startUs <= Leases.START_LEASE_MILLIS * 1_000L
-        && findUnreachable(task.worker, leaseOutages)
-            .intersects(Range.closed(task.startUs, Math.max(task.startUs, task.stopUs)));
   }
 
   /** Whether the worker may have been unable to report that the task had ended. */

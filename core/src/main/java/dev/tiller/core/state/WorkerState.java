@@ -96,7 +96,8 @@ public final class WorkerState {
       }
       this.exiting = findAttribute(Capabilities.EXITING_ATTRIBUTE) != null;
       this.enforcesStartLeases =
-          findAttribute(Capabilities.ATTRIBUTE_PREFIX + Capabilities.PROMISES) != null;
+          findAttribute(Capabilities.ATTRIBUTE_PREFIX + Capabilities.PROMISES) != null
+              && "true".equals(findAttribute(Capabilities.START_LEASE_ATTRIBUTE));
       this.diskPressure = findAttribute(Capabilities.DISK_PRESSURE_ATTRIBUTE) != null;
       this.cpuCapacity = info.getCpuMillis();
       this.memoryCapacity = info.getMemoryMib();
