@@ -78,6 +78,9 @@ All five printed tasks lie just above the limit, in a run whose acknowledgements
 
 - A repeat with the leader's stops logged had no such violation. Its orders took at most 2.5 s, and each of the 379 tasks that was replaced after running for 5 s was healthy in the leader's state.
 - A second attempt paused the fleet for 6 s at a time. It ran on a build without the fix of N1100, and ended when a server exited.
+- The same pauses with that fix, and with every start waiting for its confirmation, gave 7 `budget_exceeded` (`wave --jobs mixed --scale 0.04 --rate 5`, four SIGSTOPs of 6 s).
+  The five printed tasks ran for 6.1 to 6.4 s, about the length of a pause, in which no report could be sent. That build did not log the leader's view of their health.
+  The run also had one `healthy_task_stopped` with the reason `JOB_STOPPED`, after 6.6 s, which was not analysed.
 
 The fix needs evidence instead of a constant: the fleet would record whether an assignment listed the task as healthy before its stop. It is not built, and there is no test.
 
