@@ -7,8 +7,8 @@ has the current ones.
 | Area | Entries |
 |---|---|
 | State | [Effects in the log](effects-in-the-log.md), [the structure of the state](state-structure.md), [storing equal content once](stored-content.md), [the state budget](state-budget.md), [byte bounds](byte-bounds.md), [damaged state](damaged-state.md), [the layout of packages](package-layout.md), [old programs](old-programs.md), [applying entries in partitions](parallel-apply.md) |
-| Leases | [Leases through the log](leases-through-the-log.md), [long leases](long-leases.md), [delayed messages](delayed-messages.md), [epochs and forks](epochs-and-forks.md), [a former majority](former-majority.md), [expired leases on a starved machine](starved-leases.md), [promises without a leader](lease-promises.md), [the start deadline](start-deadline.md), [a history check of promises and the start lease](lease-history-check.md), [releases: `tiller apply`](releases.md), [restarting a task in place](restart-in-place.md) |
-| Scheduling | [The reconciler](reconciler.md), [bulk work](bulk-work.md), [the fair queue](fair-queue.md), [shares of the leader](leader-shares.md), [planning and plan application](planning-and-plan-application.md), [placement](placement.md), [blocked jobs and preemption](blocked-jobs.md), [deferred preemptions](deferred-preemptions.md), [capacity claims](capacity-claims.md), [large jobs](large-jobs.md), [faulty workers](faulty-workers.md), [dependencies and history](dependencies.md), [what a version means](job-versions.md), [when a batch slot runs again](batch-repetition.md), [the invariants of a rollout](rollout-invariants.md), [explicit rollouts](explicit-rollouts.md) |
+| Leases | [Leases through the log](leases-through-the-log.md), [long leases](long-leases.md), [delayed messages](delayed-messages.md), [epochs and forks](epochs-and-forks.md), [a former majority](former-majority.md), [expired leases on a starved machine](starved-leases.md), [promises without a leader](lease-promises.md), [the start deadline](start-deadline.md), [a history check of promises and the start lease](lease-history-check.md), [restarting a task in place](restart-in-place.md) |
+| Scheduling | [The reconciler](reconciler.md), [bulk work](bulk-work.md), [the fair queue](fair-queue.md), [shares of the leader](leader-shares.md), [planning and plan application](planning-and-plan-application.md), [placement](placement.md), [blocked jobs and preemption](blocked-jobs.md), [deferred preemptions](deferred-preemptions.md), [capacity claims](capacity-claims.md), [large jobs](large-jobs.md), [faulty workers](faulty-workers.md), [dependencies and history](dependencies.md), [what a version means](job-versions.md), [when a batch slot runs again](batch-repetition.md), [the invariants of a rollout](rollout-invariants.md), [explicit rollouts](explicit-rollouts.md), [releases](releases.md) |
 | Consensus | [The consensus core](consensus-core.md), [its driver](consensus-driver.md), [the library that they replaced](consensus-library.md), [model checking](model-checking.md), [log storage](log-storage.md), [copied files and full disks](copied-files-and-full-disks.md), [recovery](recovery.md), [failover](failover.md), [a killed leader](killed-leader.md), [slow servers](slow-servers.md), [the health table](health-table.md), [elections under load](elections-under-load.md), [replacing a faulty leader](leader-replacement.md), [late evaluations](late-evaluations.md), [the limits under a faulty minority](minority-limits.md), [a restart without a quorum](restart-without-quorum.md), [the snapshot interval](snapshot-interval.md), [incremental snapshots](incremental-snapshots.md), [timeouts that follow the quorum](timeouts-follow-the-quorum.md), [a server that is only far away](distant-server.md), [one probe in place of six causes](one-probe.md) |
 | Network and API | [Transport](transport.md), [the worker protocol](worker-protocol.md), [leaving a paused gateway](gateway-failover.md), [redundant paths to a worker](redundant-paths.md), [the HTTP server](http-server.md), [admitting reads](read-admission.md), [reads beside an overloaded leader](overload-by-reads.md), [sharing the API](api-shares.md), [ordered changes](ordered-changes.md), [client hedging](client-hedging.md), [the client's window and retry budget](client-window.md), [standbys defer assignments that would carry no launch](deferred-standby-assignments.md), [shards of the gateway](gateway-shards.md), [the leader hands over its workers and clients](leader-offload.md) |
 | Workers | [The supervisor](supervisor.md), [task isolation](task-isolation.md), [containers](containers.md), [registry outages](registry-outages.md), [the identity of a volume](volume-identity.md), [commands in tasks](task-exec.md), [text from a task](task-text.md), [what namespaces share on a worker](sharing-a-worker.md), [the manifest of artifacts](artifact-manifest.md) |

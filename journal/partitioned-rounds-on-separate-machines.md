@@ -19,6 +19,9 @@ The machines stayed the same, but the leader did not, and the hosts withheld 0 t
 
 The target of 9,000 is missed.
 
+**At the user's rate the new build was slower**, in one run each of 2,000 changes a second: a start took p50 52 ms, p99 200 and max 440, against 32, 115 and 265 on 0.3.0.
+The round trip was 4.4 against 3.1 ms, so the hosts explain part of it. A change now also always passes from a follower to the leader and back. The pair was not repeated.
+
 ## Where the time goes
 
 The last run, from `/proc/stat` and each thread's `schedstat` over 18 s. A pair is cores running / cores waiting for a CPU.
