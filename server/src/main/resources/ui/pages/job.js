@@ -126,9 +126,9 @@ async function stopChildren({ name, namespace }) {
 
 /** The subject of these actions is `{job, revisions, hasChildren}`. */
 function defineJobActions(path, title) {
-  const sendChange = (job, method, suffix, body) =>
+  const sendChange = (job, method, suffix, body, parameters) =>
     sendRequest(method, path + suffix, {
-      parameters: { namespace: job.namespace },
+      parameters: { namespace: job.namespace, ...parameters },
       headers: { "if-match": job.entityTag },
       body,
     });
@@ -183,6 +183,15 @@ function defineJobActions(path, title) {
             ? `Run every task of ${title} again, including those that have completed?`
             : `Replace every task of ${title} by a rollout?`,
         send: () => sendChange(job, "POST", "/restart"),
+      }),
+    },
+    {
+      label: "Restart failed",
+      isAvailable: ({ job }) =>
+        job.type === "batch" && !isStopped(job) && (job.status === "failed" || job.tasks.failed > 0),
+      prepare: ({ job }) => ({
+        question: `Run the failed slots of ${title} again? Completed slots stay completed.`,
+        send: () => sendChange(job, "POST", "/restart", undefined, { failed: true }),
       }),
     },
     { label: "Revert", isAvailable: ({ revisions }) => revisions.length > 1, prepare: prepareRevert },

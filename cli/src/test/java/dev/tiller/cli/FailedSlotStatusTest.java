@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch job has one slot more than {@code job status} lists, and only slot 0 fails. */
 class FailedSlotStatusTest {
@@ -44,7 +43,6 @@ class FailedSlotStatusTest {
   }
 
   @Test
-  @ExpectedToFail("N729: stopped tasks are listed by descending id, whatever their stop reason")
   void jobStatusListsTheFailedSlotFirst() {
     String firstRow =
         statusOutput

@@ -170,6 +170,11 @@ public final class Api {
     return createJobChange("POST", name, "/restart", null);
   }
 
+  /** Gives the failed slots of a batch job new attempts. The job keeps its version. */
+  public static ApiRequest<JobChange> restartFailedSlots(String name) {
+    return restartJob(name).withParameter("failed", true);
+  }
+
   public static ApiRequest<JobChange> promoteJob(String name) {
     return createJobChange("POST", name, "/promote", null);
   }
@@ -214,6 +219,11 @@ public final class Api {
   /** Like {@link #listJobTasks}, newest first. */
   public static ApiRequest<Page<TaskInfo>> listNewestJobTasks(String name) {
     return listJobTasks(name, null).withParameter("newest_first", true);
+  }
+
+  /** Lists the failed tasks whose slot has had no task since, by id. */
+  public static ApiRequest<Page<TaskInfo>> listFailedJobTasks(String name) {
+    return listJobTasks(name, null).withParameter("failed", true);
   }
 
   public static ApiRequest<TaskInfo> getTask(long id) {

@@ -164,11 +164,22 @@ final class LogChecker {
             job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()), wallMillis);
       }
     }
+    checkParallelism(write, job, before);
     if (write.getPutVersionsCount() > 0) {
       checkLaunch(write);
     } else if (write.getJob().getLastEarlyLaunchAtMs() > write.getJob().getLastLaunchAtMs()) {
       // The schedule has resumed after a clock that ran ahead.
       launchTimesByTemplate.put(write.getName(), getPassedMillis(write.getJob()));
+    }
+  }
+
+  private static void checkParallelism(JobWrite write, JobState job, ClusterState before) {
+    int parallelism = job == null ? 0 : job.getSpec().getParallelism();
+    if (parallelism > 0
+        && write.getPutSlotsList().stream()
+            .anyMatch(slot -> slot.getTask().getId() > before.getLastTaskId())
+        && job.slots().toList().stream().filter(Slot::hasTask).count() > parallelism) {
+      throw new Violation("job=%s starts a task beyond parallelism=%d", job.name(), parallelism);
     }
   }
 

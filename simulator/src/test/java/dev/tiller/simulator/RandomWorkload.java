@@ -149,6 +149,9 @@ final class RandomWorkload {
         .setAutoRevert(random.nextBoolean())
         .setMinHealthyMs(events.drawPercent(40) ? 300 : 0)
         .setProgressDeadlineMs(random.nextInt(2_000, 5_000));
+    if (spec.getType() == JobType.BATCH && spec.getMaxUnavailable() == 2) {
+      spec.setParallelism(Math.max(1, spec.getCount() - 1));
+    }
     drawAvailability(spec);
     drawPlacement(spec);
     drawTask(spec);

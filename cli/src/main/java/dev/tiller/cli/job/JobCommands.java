@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -220,25 +221,41 @@ public final class JobCommands {
   @Command(name = "restart", description = "Replace a job's tasks by a rollout, without a change.")
   int restartJobs(
       @Parameters(paramLabel = "JOB", arity = "0..1") @Nullable String name,
+      @Option(names = "--failed", description = "Run only the failed slots of a batch job again.")
+          boolean onlyFailed,
       @Mixin SelectorOption selector,
       @Mixin VersionOption expectedVersion,
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
+    Function<String, ApiRequest<JobChange>> createRequest =
+        onlyFailed ? Api::restartFailedSlots : Api::restartJob;
     if (name != null && selector.value == null) {
       return changeJob(
-          Api.restartJob(name).withExpectedVersion(expectedVersion.value), wait, client, output);
+          createRequest.apply(name).withExpectedVersion(expectedVersion.value),
+          wait,
+          client,
+          output);
     } else if (expectedVersion.value != null) {
       throw new CommandException("--expected-version applies to one job, given by its name");
     }
     List<Target> targets =
         selector.selectTargets(
-            name == null ? null : List.of(name), JobCommands::isLongRunning, client);
+            name == null ? null : List.of(name),
+            onlyFailed ? JobCommands::hasFailedBatchWork : JobCommands::isLongRunning,
+            client);
     var summary = new DeploySummary(targets.size());
-    List<JobChange> changes = changeJobs(targets, Api::restartJob, client, summary);
+    List<JobChange> changes = changeJobs(targets, createRequest, client, summary);
     output.printResult(changes, () -> JobViews.renderChanges(changes));
     return wait.waitForChanges(client, changes, summary);
+  }
+
+  private static boolean hasFailedBatchWork(JobSummary job) {
+    return job.type() == JobType.BATCH
+        && job.status() != JobStatus.STOPPING
+        && job.status() != JobStatus.STOPPED
+        && (job.status() == JobStatus.FAILED || job.tasks().failed() > 0);
   }
 
   /** A restart by selector neither repeats batch work nor starts a stopped job. */
@@ -342,21 +359,37 @@ public final class JobCommands {
   }
 
   private static String renderNewestTasks(ClientOptions client, JobSummary job) {
+    JobSummary.TaskCounts counts = job.tasks();
+    int liveCount = counts.running() + counts.unknown() + counts.starting() + counts.stopping();
     Page<TaskInfo> tasks =
         NewestTasks.readUntil(
-            client, job.name(), MAX_LISTED_TASKS, task -> task.state() != TaskState.STOPPED);
+            client,
+            job.name(),
+            Math.min(liveCount, MAX_LISTED_TASKS),
+            task -> task.state() != TaskState.STOPPED);
     if (tasks.items().isEmpty()) {
       return "";
     }
+    // The failed slots leave half of the rows to live tasks.
+    int failedRowCount = MAX_LISTED_TASKS - Math.min(liveCount, MAX_LISTED_TASKS / 2);
+    List<TaskInfo> failed =
+        counts.failed() == 0
+            ? List.of()
+            : client
+                .execute(Api.listFailedJobTasks(job.name()).withPage(failedRowCount, null))
+                .items();
     List<TaskInfo> listed =
-        tasks.items().stream()
-            .sorted(Comparator.comparing(task -> task.state() == TaskState.STOPPED))
+        Stream.concat(
+                failed.stream(),
+                tasks.items().stream()
+                    .sorted(Comparator.comparing(task -> task.state() == TaskState.STOPPED)))
+            .distinct()
             .limit(MAX_LISTED_TASKS)
             .toList();
     int omittedCount = tasks.total() - listed.size();
     return "\n"
         + TaskViews.createTaskTable().renderRows(listed)
-        + (omittedCount == 0
+        + (omittedCount <= 0
             ? ""
             : "%d more: `tiller task list %s--job %s`\n"
                 .formatted(omittedCount, JobProgress.formatNamespaceOption(job), job.name()));

@@ -19,6 +19,7 @@ public record JobDefinition(
     @Nullable String name,
     @Nullable JobType type,
     @Nullable Integer count,
+    @Nullable Integer parallelism,
     @Nullable List<String> command,
     @Nullable Map<String, String> env,
     @Nullable Resources resources,

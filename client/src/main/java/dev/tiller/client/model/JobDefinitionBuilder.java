@@ -23,6 +23,7 @@ public final class JobDefinitionBuilder {
   private @Nullable String namespace;
   private @Nullable JobType type;
   private @Nullable Integer count;
+  private @Nullable Integer parallelism;
   private @Nullable List<String> command;
   private @Nullable Map<String, String> env;
   private @Nullable Resources resources;
@@ -71,6 +72,11 @@ public final class JobDefinitionBuilder {
 
   public JobDefinitionBuilder count(@Nullable Integer count) {
     this.count = count;
+    return this;
+  }
+
+  public JobDefinitionBuilder parallelism(@Nullable Integer parallelism) {
+    this.parallelism = parallelism;
     return this;
   }
 
@@ -235,6 +241,7 @@ public final class JobDefinitionBuilder {
         name,
         type,
         count,
+        parallelism,
         command,
         env,
         resources,

@@ -317,8 +317,10 @@ public record JobPreview(
       BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
       int endedCount =
           strategy.runsToCompletion() ? ends.completedCount() + ends.abandonedCount() : 0;
-      return Math.max(0, job.getSpec().getCount() - placedCount - endedCount)
-          + countRolloutExtraSlots(job);
+      int desiredCount =
+          Math.min(
+              job.getSpec().getCount() - endedCount, JobSpecs.countConcurrentSlots(job.getSpec()));
+      return Math.max(0, desiredCount - placedCount) + countRolloutExtraSlots(job);
     }
     int blockedCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {

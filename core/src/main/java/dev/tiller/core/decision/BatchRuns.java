@@ -46,7 +46,8 @@ public final class BatchRuns {
       }
       if (EquivalentRevisions.isCompletion(job, slot.getLastEnd())) {
         completedCount++;
-      } else if (slot.getLastEnd().getRevision() == revision) {
+      } else if (slot.getLastEnd().getRevision() == revision
+          && slot.getAttemptGeneration() == job.record().getAttemptGeneration()) {
         boolean isAbandoned = TaskEnds.hasExhaustedAttempts(job, slot);
         failedCount += isAbandoned || Slots.isFailure(slot.getLastEnd().getReason()) ? 1 : 0;
         abandonedCount += isAbandoned ? 1 : 0;

@@ -48,7 +48,7 @@ public final class TaskEnds {
 
   public static boolean hasExhaustedAttempts(JobState job, Slot slot) {
     int maxAttempts = getMaxAttempts(job, slot);
-    return maxAttempts > 0 && slot.getFailureCount() >= maxAttempts;
+    return maxAttempts > 0 && FailedAttempts.countFailures(job, slot) >= maxAttempts;
   }
 
   /**
@@ -218,6 +218,7 @@ public final class TaskEnds {
     boolean restoresAttempt =
         !usesAttempt(job, end.getReason(), type) && hasExtraAttempt(job, slot);
     if (previous.getRevision() != end.getRevision()
+        || FailedAttempts.countFailures(job, slot) == 0
         || (ranLong && type != JobType.BATCH)
         || restoresAttempt) {
       builder.clearFailureCount().clearWorkerFailureCount();
@@ -228,7 +229,10 @@ public final class TaskEnds {
       builder.setFailureCount(builder.getFailureCount() + 1);
       builder.setWorkerFailureCount(builder.getWorkerFailureCount() + 1);
     }
-    return builder.setLastEnd(end).build();
+    return builder
+        .setLastEnd(end)
+        .setAttemptGeneration(job.record().getAttemptGeneration())
+        .build();
   }
 
   /** A purged job has no current revision, so that of {@code latestEnd} stands for it. */

@@ -1,6 +1,7 @@
 package dev.tiller.core.jobs;
 
 import dev.tiller.core.decision.ExpeditedStops;
+import dev.tiller.core.decision.FailedAttempts;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.StartLeases;
 import dev.tiller.core.decision.TaskEnds;
@@ -61,6 +62,7 @@ public final class JobEdit {
   // By worker, this edit's latest placement that needed capacity or a port.
   private final Int2ObjectMap<SlotChange> changesByWorker = new Int2ObjectArrayMap<>();
   private long lastTaskId;
+  private int startAllowance;
 
   JobEdit(ProposedState proposed, JobGoal goal, TrackedJob tracked, PlacementRequests placements) {
     this.proposed = proposed;
@@ -72,6 +74,12 @@ public final class JobEdit {
     this.startWork = proposed.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
     this.lastTaskId = proposed.getLastTaskId();
+    this.startAllowance = goal.countAllowedStarts(tracked.table);
+  }
+
+  /** Returns whether the job's {@code parallelism} lets one more slot start. */
+  boolean allowsStart() {
+    return startAllowance > 0;
   }
 
   boolean isFull() {
@@ -146,6 +154,7 @@ public final class JobEdit {
     Task current = slot.getTask();
     WorkerState worker = findWorker(current.getWorkerId(), false);
     if (worker == null
+        || startAllowance < 0
         || mustLeave(slot, worker.id())
         || (goal.strategy().hasSlotPerWorker() && worker.id() != slot.getIndex())
         || Slots.countLiveTasks(slot) >= MAX_LIVE_TASKS_PER_SLOT
@@ -175,7 +184,9 @@ public final class JobEdit {
   boolean startTask(int index, JobVersion version, int workerId) {
     Slot slot = job.slots().get(index);
     Slot.Builder builder = slot == null ? Slot.newBuilder().setIndex(index) : slot.toBuilder();
-    return placeTask(null, builder, version, workerId);
+    boolean isPlaced = allowsStart() && placeTask(null, builder, version, workerId);
+    startAllowance -= isPlaced ? 1 : 0;
+    return isPlaced;
   }
 
   /** Adds the write to the proposed state, and returns whether it changes anything. */
@@ -266,7 +277,9 @@ public final class JobEdit {
               .setWorkerName(worker.info().getName())
               .setCreationPending(true));
     }
-    if (slot.getFailureCount() == 0 || slot.getLastEnd().getRevision() != version.getRevision()) {
+    FailedAttempts.retainLastFailure(proposed.getState(), job, slot);
+    if (FailedAttempts.countFailures(job, slot) == 0
+        || slot.getLastEnd().getRevision() != version.getRevision()) {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
 

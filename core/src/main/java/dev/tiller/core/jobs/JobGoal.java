@@ -88,6 +88,18 @@ public record JobGoal(
     return target.getSpec();
   }
 
+  /**
+   * Returns how many more slots the job's {@code parallelism} lets start. It is negative if too
+   * many have a task. Only a current table tells, so with another no slot may start.
+   */
+  int countAllowedStarts(SlotTable table) {
+    int parallelism = getSpec().getParallelism();
+    if (parallelism == 0) {
+      return Integer.MAX_VALUE;
+    }
+    return table.isCurrent() ? parallelism - table.getCount(SlotFlag.LIVE) : -1;
+  }
+
   public boolean isBlocked() {
     return !job.record().getBlockedReason().isEmpty();
   }

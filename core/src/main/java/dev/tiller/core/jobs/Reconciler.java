@@ -2,7 +2,6 @@ package dev.tiller.core.jobs;
 
 import static dev.tiller.core.jobs.SlotClassifier.UPDATE_FLAGS;
 import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
-import static dev.tiller.core.jobs.SlotFlag.TARGET_VACANCY;
 
 import dev.tiller.core.controller.queue.BulkWindow;
 import dev.tiller.core.controller.queue.JobQueue;
@@ -69,9 +68,7 @@ public final class Reconciler {
           SlotFlag.MISPLACED,
           SlotFlag.UNBALANCED,
           SlotFlag.REPLACEABLE,
-          SlotFlag.BACKING_OFF,
-          TARGET_VACANCY,
-          STABLE_VACANCY);
+          SlotFlag.BACKING_OFF);
 
   private final ProposedState proposed;
   private final JobQueue queue;
@@ -166,7 +163,7 @@ public final class Reconciler {
       continueLater(edited, table);
     } else {
       updateBlockedReason(edited, table);
-      queue.setLarge(name, isLarge(table));
+      queue.setLarge(name, isLarge(edited, table));
       if (filler.hasChangedFacts()) {
         schedulePass(name, findNextDelayMillis(edited, tracked, /* mayStart= */ true));
       }
@@ -219,7 +216,7 @@ public final class Reconciler {
         delayMillis = Math.min(delayMillis, findNextDelayMillis(edited, tracked, mayStart));
       }
     }
-    queue.setLarge(name, isLarge(tracked.table));
+    queue.setLarge(name, isLarge(edited, tracked.table));
     schedulePass(name, delayMillis);
     finishPass(edited, tracked);
   }
@@ -325,7 +322,7 @@ public final class Reconciler {
   private void requestWorkers(JobGoal goal, TrackedJob tracked) {
     SlotTable table = tracked.table;
     boolean isHeld = holdJob(goal);
-    if (!isHeld && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
+    if (!isHeld && table.getCount(SlotFlag.LOCAL_VACANCY) > 0 && Vacancies.hasAny(goal, table)) {
       announceRequest(goal, table);
     } else {
       placements.setRequests(
@@ -336,7 +333,7 @@ public final class Reconciler {
 
   private void announceRequest(JobGoal goal, SlotTable table) {
     JobSpec spec = table.hasAny(STABLE_VACANCY.mask) ? goal.stable().getSpec() : goal.getSpec();
-    placements.announceRequest(goal.job().name(), spec, table.countVacancies());
+    placements.announceRequest(goal.job().name(), spec, Vacancies.countStartable(goal, table));
   }
 
   private void reconcileInactiveJob(JobState job, SlotTable table) {
@@ -477,8 +474,8 @@ public final class Reconciler {
     }
   }
 
-  private static boolean isLarge(SlotTable table) {
-    int changeCount = 0;
+  private static boolean isLarge(JobGoal goal, SlotTable table) {
+    int changeCount = Vacancies.countStartable(goal, table);
     for (int index = 0; index < CHANGE_FLAGS.size(); index++) {
       changeCount += table.getCount(CHANGE_FLAGS.get(index));
     }

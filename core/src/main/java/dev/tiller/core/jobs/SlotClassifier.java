@@ -36,6 +36,7 @@ import static dev.tiller.core.jobs.SlotFlag.UPDATE_DEFERRED;
 import static dev.tiller.core.jobs.SlotFlag.UPDATE_PENDING;
 
 import dev.tiller.core.decision.EquivalentRevisions;
+import dev.tiller.core.decision.FailedAttempts;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.JobStrategy.Departure;
@@ -108,6 +109,7 @@ public abstract class SlotClassifier {
       boolean needsManualPromotion,
       long rolloutVersion,
       RestartPolicy restart,
+      int attemptGeneration,
       long progressDeadlineMillis,
       boolean surgesAfterSilence,
       long rebalanceSequence,
@@ -161,6 +163,7 @@ public abstract class SlotClassifier {
                 && !spec.getUpdate().getAutoPromote(),
             job.record().getRollout().getVersion(),
             spec.getRestart(),
+            job.record().getAttemptGeneration(),
             spec.getUpdate().getProgressDeadlineMs(),
             spec.getSurgeAfterMs() > 0 && goal.allowsExtraSlots(),
             moves == null ? 0 : job.record().getRebalanceSequence(),
@@ -410,7 +413,7 @@ public abstract class SlotClassifier {
   protected long classifyRestart(int index, @Nullable Slot slot, JobVersion version) {
     long flags = 0;
     if (slot != null
-        && slot.getFailureCount() > 0
+        && FailedAttempts.countFailures(job, slot) > 0
         && slot.getLastEnd().getRevision() == version.getRevision()) {
       TaskEnd end = slot.getLastEnd();
       // A rollout gives each slot of its revision another attempt.

@@ -190,9 +190,9 @@ public final class SlotDecisions {
     boolean skipsPending =
         table.hasAny(SlotFlag.UPDATE_PENDING.mask)
             && AvailabilityBudget.countMissingCanaries(goal, table) < 0;
-
+    int allowance = skipsPending ? 0 : goal.countAllowedStarts(table);
     for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0);
-        index >= 0 && !decision.isFull() && !skipsPending;
+        index >= 0 && !decision.isFull() && allowance-- > 0;
         index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {
       decision.addSlotAction(index, new JobAction.StartOnOwnWorker(index));
     }

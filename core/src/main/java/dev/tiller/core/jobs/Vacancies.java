@@ -8,20 +8,32 @@ import dev.tiller.core.model.JobVersion;
  * vacancy of both versions, and gets the one that finds a worker first.
  *
  * @param canaryAllowance how many {@link SlotFlag#CANARY_CANDIDATE} slots may start the version
+ * @param startAllowance see {@link JobGoal#countAllowedStarts}
  */
-public record Vacancies(SlotTable table, JobVersion version, SlotFlag flag, int canaryAllowance) {
+public record Vacancies(
+    SlotTable table, JobVersion version, SlotFlag flag, int canaryAllowance, int startAllowance) {
   static Vacancies ofTarget(JobGoal goal, SlotTable table) {
     return new Vacancies(
-        table, goal.target(), SlotFlag.TARGET_VACANCY, countAllowedCandidates(goal, table));
+        table,
+        goal.target(),
+        SlotFlag.TARGET_VACANCY,
+        countAllowedCandidates(goal, table),
+        goal.countAllowedStarts(table));
   }
 
   static Vacancies ofStable(JobGoal goal, SlotTable table) {
-    return new Vacancies(table, goal.stable(), SlotFlag.STABLE_VACANCY, 0);
+    return new Vacancies(
+        table, goal.stable(), SlotFlag.STABLE_VACANCY, 0, goal.countAllowedStarts(table));
   }
 
   /** Returns whether the job requests a worker for any version. */
   static boolean hasAny(JobGoal goal, SlotTable table) {
-    return table.countVacancies() > 0 || countAllowedCandidates(goal, table) > 0;
+    return countStartable(goal, table) > 0 || countAllowedCandidates(goal, table) > 0;
+  }
+
+  /** Returns how many vacancies of any version may start together. */
+  static int countStartable(JobGoal goal, SlotTable table) {
+    return Math.clamp(goal.countAllowedStarts(table), 0, table.countVacancies());
   }
 
   /** Only a current table tells how many canaries are missing. */
@@ -39,7 +51,7 @@ public record Vacancies(SlotTable table, JobVersion version, SlotFlag flag, int 
 
   /** Returns how many of the slots may start the version together. */
   int countTasks() {
-    return table.getCount(flag) + canaryAllowance;
+    return Math.clamp(startAllowance, 0, table.getCount(flag) + canaryAllowance);
   }
 
   boolean containsSlot(int index) {

@@ -92,6 +92,7 @@ final class VacancyFiller {
         index >= 0
             && index < indexLimit
             && !offered.isEmpty()
+            && edit.allowsStart()
             && edit.getWrittenSlots().size() < maxWrittenCount
             && count < workerIds.size() + goal.getVacancyWindow();
         count++, index = vacancies.findNext(index + 1)) {

@@ -15,6 +15,13 @@ public final class JobSpecs {
     return spec.hasSchedule() || spec.hasParameters();
   }
 
+  /** Returns how many of the slots below {@code count} may have a task at one time. */
+  public static int countConcurrentSlots(JobSpec spec) {
+    return spec.getParallelism() == 0
+        ? spec.getCount()
+        : Math.min(spec.getCount(), spec.getParallelism());
+  }
+
   /** Returns the template that launched the job {@code name}, or null if it is no child. */
   public static @Nullable String findTemplateName(String name) {
     int separatorIndex = name.indexOf(CHILD_SEPARATOR);

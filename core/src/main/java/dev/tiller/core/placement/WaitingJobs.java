@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.placement.reservation.Claims;
 import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.search.Searches;
@@ -96,7 +97,8 @@ public final class WaitingJobs {
     JobState state = proposed.getState().findVisibleJob(jobName);
     return state == null
         ? 0
-        : Math.max(vacancyCount, state.getSpec().getCount() - state.slots().size());
+        : Math.max(
+            vacancyCount, JobSpecs.countConcurrentSlots(state.getSpec()) - state.slots().size());
   }
 
   /** See {@link PlacementRequests#announceRequest}. */

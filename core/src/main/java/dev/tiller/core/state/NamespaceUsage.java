@@ -72,7 +72,8 @@ public record NamespaceUsage(
     if (cpuMillisPerWorker != 0 || memoryMibPerWorker != 0) {
       return new Allowance(
           Allowance.PER_WORKER, (int) cpuMillisPerWorker, (int) memoryMibPerWorker);
-    } else if (cpuMillis == 0 && memoryMib == 0) {
+    } else if ((cpuMillis == 0 && memoryMib == 0) || job.getSpec().getParallelism() > 0) {
+      // Under a parallelism, any slot may start, but only in place of another.
       return Allowance.NONE;
     }
     int slotCount = (int) countSlots(job.getSpec());
@@ -137,7 +138,7 @@ public record NamespaceUsage(
   }
 
   private static long countSlots(JobSpec spec) {
-    return (long) spec.getCount() + spec.getUpdate().getMaxSurge();
+    return (long) JobSpecs.countConcurrentSlots(spec) + spec.getUpdate().getMaxSurge();
   }
 
   private static boolean mayHaveTasks(Job job, JobVersion version) {

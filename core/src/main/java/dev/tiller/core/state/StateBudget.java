@@ -43,6 +43,7 @@ public final class StateBudget {
   public static final int MIN_TEXT_LENGTH = 64;
 
   private static final long TASK_BYTES = 192;
+  private static final long TASK_END_BYTES = 320;
   private static final long PORT_BYTES = 16;
   private static final int JOB_BYTES = 768;
   private static final int VERSION_BYTES = 384;
@@ -191,6 +192,11 @@ public final class StateBudget {
   private static long computeSlotGrowth(@Nullable Slot slot) {
     long byteCount =
         slot == null ? 0 : chargeText(TaskTextLengths.getDetailLength(slot.getLastEnd()));
+    for (int index = 0; slot != null && index < slot.getEarlierFailuresCount(); index++) {
+      byteCount +=
+          TASK_END_BYTES
+              + chargeText(TaskTextLengths.getDetailLength(slot.getEarlierFailures(index)));
+    }
     for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
       byteCount += chargeText(TaskTextLengths.getActivityLength(Slots.getLiveTask(slot, position)));
       byteCount += position < 2 ? 0 : TASK_BYTES;

@@ -40,6 +40,22 @@ class NamespaceTest {
   }
 
   @Test
+  void arrayIsChargedForItsParallelismWhicheverSlotsRun() {
+    JobSpec.Builder array = createSpec("team/a", 500, 500).setType(JobType.BATCH);
+    assertThat(putJob(array.setParallelism(5))).isEqualTo(Code.CONFLICT);
+    assertThat(putJob(array.setParallelism(4))).isEqualTo(Code.APPLIED);
+    for (int round = 0; round < 3; round++) {
+      fixture.getTasks("team/a").forEach(task -> fixture.reportTask(task, StopReason.COMPLETED));
+      assertThat(getCpuMillis()).isEqualTo(2000);
+    }
+
+    assertThat(putJob(array.setParallelism(1))).isEqualTo(Code.APPLIED);
+    assertThat(getCpuMillis()).as("while four tasks still run").isEqualTo(2000);
+    fixture.getTasks("team/a").forEach(task -> fixture.reportTask(task, StopReason.COMPLETED));
+    assertThat(getCpuMillis()).isEqualTo(500);
+  }
+
+  @Test
   void namespaceBeyondALoweredQuotaCanShrinkAndUpdate() {
     putJob(createSpec("team/a", 4, 500));
     putNamespace(Namespace.newBuilder().setQuotaCpuMillis(500).setQuotaMemoryMib(1));

@@ -50,6 +50,7 @@ final class Launches {
         .setTaskId(task.getId())
         .setJobName(jobName)
         .setSlotIndex(slot.getIndex())
+        .setSlotCount(spec.getCount())
         .setJobVersion(task.getJobVersion())
         .setJobType(spec.getType())
         .setTemplate(spec.getTask())

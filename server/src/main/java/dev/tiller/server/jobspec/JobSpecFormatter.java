@@ -74,6 +74,7 @@ public final class JobSpecFormatter {
         .surgeAfter(spec.getSurgeAfterMs() == 0 ? null : formatDuration(spec.getSurgeAfterMs()))
         .shutdownDelay(
             spec.getShutdownDelayMs() == 0 ? null : formatDuration(spec.getShutdownDelayMs()))
+        .parallelism(spec.getParallelism() == 0 ? null : spec.getParallelism())
         .schedule(spec.hasSchedule() ? formatSchedule(spec.getSchedule()) : null)
         .parameters(spec.hasParameters() ? formatParameters(spec.getParameters()) : null)
         .dependsOn(omitEmpty(Lists.transform(spec.getDependsOnList(), Namespaces::getLocalName)))

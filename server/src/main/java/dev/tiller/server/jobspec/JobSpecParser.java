@@ -192,6 +192,7 @@ public final class JobSpecParser {
     builder.addAllDependsOn(Fields.parseSet("depends_on", job.dependsOn(), 64, Fields::parseName));
     if (builder.getType() != JobType.BATCH) {
       String reason = "requires type: batch";
+      Fields.requireAbsent("parallelism", job.parallelism(), reason);
       Fields.requireAbsent("schedule", job.schedule(), reason);
       Fields.requireAbsent("parameters", job.parameters(), reason);
       Fields.requireAbsent(
@@ -199,6 +200,7 @@ public final class JobSpecParser {
       Fields.requireAbsent(
           "depends_on", builder.getDependsOnCount() == 0 ? null : job.dependsOn(), reason);
     }
+    builder.setParallelism(parseInteger("parallelism", job.parallelism(), 0, 1, MAX_TASK_COUNT));
     if (builder.getDependsOnList().contains(builder.getName())) {
       throw new InvalidFieldException("depends_on", "a job cannot depend on itself");
     }

@@ -59,9 +59,11 @@ public final class FileLogReader implements LogReader {
     } catch (NoSuchFileException e) {
       // A task that waits for its start has no directory yet, and an empty log.
       if (taskEnded) {
-        response.setError(
-            "task %s has not started on this worker, or its directory has been deleted"
-                .formatted(request.getTaskId()));
+        response
+            .setNotFound(true)
+            .setError(
+                "task %s has not started on this worker, or its directory has been deleted"
+                    .formatted(request.getTaskId()));
       }
     } catch (IOException e) {
       response.setError("cannot read the log of task %s: %s".formatted(request.getTaskId(), e));

@@ -1,8 +1,11 @@
 package dev.tiller.worker.supervisor;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +17,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,10 +35,14 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskDirectoryCollector {
   static final int MAX_ENDED_TASK_COUNT = 200;
+  static final int MAX_FAILED_TASK_COUNT = 1000;
   static final Duration MAX_AGE = Duration.ofDays(3);
 
   private static final int DELETION_BATCH_SIZE = 100;
   private static final long MAX_SMALL_LOG_KIB = 1024;
+
+  /** The file in a failed batch task's directory that holds the name of its job. */
+  private static final String FAILURE_MARKER = "failed";
 
   private record EndedTask(long id, Instant endedAt) {}
 
@@ -58,6 +67,42 @@ final class TaskDirectoryCollector {
     while ((earlier = releasesByTask.putIfAbsent(taskId, new CompletableFuture<>())) != null) {
       earlier.join();
     }
+  }
+
+  /** Keeps the directory of a failed batch task from being displaced by those of other tasks. */
+  void markFailed(long taskId, String jobName) {
+    try {
+      Files.writeString(getFailureMarker(taskId), jobName);
+    } catch (IOException e) {
+      logger.warn("cannot record the failure of task {}: {}", taskId, e.toString());
+    }
+  }
+
+  private Path getFailureMarker(long taskId) {
+    return directory.getTaskDirectory(taskId).resolve(FAILURE_MARKER);
+  }
+
+  /**
+   * Returns the tasks within the limits of count, of {@code tasks}, which are newest first. Beyond
+   * the limit of failed tasks, the job that has the most loses its oldest.
+   */
+  private Set<EndedTask> selectRetainedTasks(List<EndedTask> tasks) throws IOException {
+    Set<EndedTask> retained = new HashSet<>();
+    Multiset<String> failedJobNames = HashMultiset.create();
+    Map<EndedTask, Integer> ranksInJob = new LinkedHashMap<>();
+    for (EndedTask task : tasks) {
+      Path marker = getFailureMarker(task.id());
+      if (Files.exists(marker)) {
+        ranksInJob.put(task, failedJobNames.add(Files.readString(marker, ISO_8859_1), 1));
+      } else if (retained.size() < MAX_ENDED_TASK_COUNT) {
+        retained.add(task);
+      }
+    }
+    ranksInJob.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .limit(MAX_FAILED_TASK_COUNT)
+        .forEach(entry -> retained.add(entry.getKey()));
+    return retained;
   }
 
   void releaseDirectory(long taskId) {
@@ -162,9 +207,9 @@ final class TaskDirectoryCollector {
     List<EndedTask> endedTasks = listEndedTasks();
     endedTasks.sort(Comparator.comparing(EndedTask::endedAt).reversed());
     List<Long> expiredIds = new ArrayList<>();
-    for (int index = 0; index < endedTasks.size(); index++) {
-      EndedTask task = endedTasks.get(index);
-      if (index >= MAX_ENDED_TASK_COUNT || task.endedAt().plus(MAX_AGE).isBefore(now)) {
+    Set<EndedTask> retainedTasks = selectRetainedTasks(endedTasks);
+    for (EndedTask task : endedTasks) {
+      if (!retainedTasks.contains(task) || task.endedAt().plus(MAX_AGE).isBefore(now)) {
         expiredIds.add(task.id());
       } else {
         // A killed supervisor leaves them behind.

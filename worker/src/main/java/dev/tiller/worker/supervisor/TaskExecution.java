@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.driver.TaskRuntime.HealthListener;
 import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
@@ -183,6 +185,9 @@ public final class TaskExecution implements TaskProcess {
         .execute(() -> {
           releaseResources(exit);
           released.complete(true);
+          if (task.launch().getJobType() == JobType.BATCH && Slots.isFailure(exit.reason())) {
+            services.collector().markFailed(task.getId(), task.launch().getJobName());
+          }
           // A container may have written many files, and its successor need not wait for their
           // deletion.
           services.collector().releaseDirectory(task.getId());

@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor;
 
 import static dev.tiller.worker.supervisor.TaskDirectoryCollector.MAX_AGE;
 import static dev.tiller.worker.supervisor.TaskDirectoryCollector.MAX_ENDED_TASK_COUNT;
+import static dev.tiller.worker.supervisor.TaskDirectoryCollector.MAX_FAILED_TASK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.worker.supervisor.process.Programs;
@@ -38,6 +39,29 @@ final class TaskDirectoryCollectorTest {
     collector.deleteOldDirectories(start.plus(MAX_AGE).plusSeconds(1000));
     assertThat(directory.getTasksDirectory().toFile().list()).containsExactly("1");
     assertThat(key).exists();
+  }
+
+  @Test
+  void failedTaskOutlastsSuccessesAndTheFailuresOfAnotherJob(@TempDir Path root)
+      throws IOException {
+    var directory = new WorkerDirectory(root);
+    var collector = new TaskDirectoryCollector(directory);
+    Instant start = Instant.parse("2027-01-01T00:00:00Z");
+    int failedCount = MAX_FAILED_TASK_COUNT + 1;
+    for (int taskId = 1; taskId <= failedCount + MAX_ENDED_TASK_COUNT + 1; taskId++) {
+      Path taskDirectory = Files.createDirectories(directory.getTaskDirectory(taskId));
+      if (taskId <= failedCount) {
+        collector.markFailed(taskId, taskId == 1 ? "rare" : "frequent");
+      }
+      Files.setLastModifiedTime(taskDirectory, FileTime.from(start.plusSeconds(taskId)));
+    }
+
+    collector.deleteOldDirectories(start.plus(MAX_AGE));
+
+    assertThat(directory.getTasksDirectory().toFile().list())
+        .hasSize(MAX_FAILED_TASK_COUNT + MAX_ENDED_TASK_COUNT)
+        .contains("1")
+        .doesNotContain("2", Integer.toString(failedCount + 1));
   }
 
   @Test

@@ -28,6 +28,7 @@ public final class ExpectedEvaluations {
         || spec.getType() == JobType.SYSTEM
         || JobSpecs.isTemplate(spec)
         || spec.getDependsOnCount() > 0
+        || spec.getParallelism() > 0
         || Math.max(spec.getCount(), job == null ? 0 : job.slots().size()) > MAX_SLOT_COUNT) {
       return null;
     }

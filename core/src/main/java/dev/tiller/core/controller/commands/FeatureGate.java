@@ -27,6 +27,8 @@ public final class FeatureGate {
               "restart.at_most_once",
               command -> command.getPutJob().getSpec().getRestart().getAtMostOnce()),
           new Feature("labels", command -> command.getPutJob().getSpec().getLabelsCount() > 0),
+          new Feature("parallelism", command -> command.getPutJob().getSpec().getParallelism() > 0),
+          new Feature("restart --failed", command -> command.getRestartJob().getOnlyFailed()),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

@@ -290,6 +290,8 @@ public final class JobCommands {
                 Code.INVALID, "job=%s is a template, which has no tasks", job.name());
           } else if (job.record().getStopped()) {
             return createStoppedConflict(job);
+          } else if (command.getOnlyFailed()) {
+            return restartFailedSlots(job);
           }
           Rollout rollout = job.record().getRollout();
           JobSpec spec =
@@ -310,6 +312,23 @@ public final class JobCommands {
           }
           return commitChange(write);
         });
+  }
+
+  /** Writes no slot, because a job may have 100,000 that have failed. */
+  private CommandResult restartFailedSlots(JobState job) {
+    Job record = job.record();
+    if (job.getSpec().getType() != JobType.BATCH) {
+      return Results.createError(
+          Code.INVALID, "job=%s is not a batch job, so restart it as a whole", job.name());
+    } else if (!record.getFailed() && BatchRuns.countEnds(job).failedCount() == 0) {
+      return Results.createJobResult(Code.UNCHANGED, record.getVersion());
+    }
+    Job.Builder resumed =
+        record.toBuilder().setAttemptGeneration(record.getAttemptGeneration() + 1);
+    if (record.getFailed()) {
+      resumed.clearFinishedAtMs().clearFailed().clearBlockedReason().clearAwaitedChildren();
+    }
+    return commitChange(JobWrite.newBuilder().setName(job.name()).setJob(resumed));
   }
 
   /** The slot then gets a new task, and the stop does not count as a failure. */

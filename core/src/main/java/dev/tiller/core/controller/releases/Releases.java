@@ -119,6 +119,6 @@ public final class Releases {
     }
     return spec.getType() == JobType.SYSTEM
         ? Math.max(1, state.getWorkers().size())
-        : (long) spec.getCount() + spec.getUpdate().getMaxSurge();
+        : (long) JobSpecs.countConcurrentSlots(spec) + spec.getUpdate().getMaxSurge();
   }
 }

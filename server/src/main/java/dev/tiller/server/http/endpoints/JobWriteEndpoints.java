@@ -43,6 +43,8 @@ public final class JobWriteEndpoints {
   private static final Parameter<Boolean> PURGE =
       new Parameter<>("purge", Boolean.class, "Also removes the job and its history.");
 
+  private static final Parameter<Boolean> FAILED =
+      new Parameter<>("failed", Boolean.class, "Run only the failed slots of a batch job again.");
   static final Parameter<Boolean> FORCE =
       new Parameter<>(
           "force",
@@ -83,7 +85,7 @@ public final class JobWriteEndpoints {
                 DEPLOY,
                 "restartJob",
                 "Replace a job's tasks by a rollout")
-            .withParameters(EXPECTED_VERSION)
+            .withParameters(EXPECTED_VERSION, FAILED)
             .buildJson(JobChange.class, JobWriteEndpoints::restartJob),
         Route.defineRoute(
                 "POST",
@@ -183,7 +185,10 @@ public final class JobWriteEndpoints {
   }
 
   private static CompletableFuture<JobChange> restartJob(Exchange exchange) {
-    RestartJob.Builder command = RestartJob.newBuilder().setName(exchange.getJobName());
+    RestartJob.Builder command =
+        RestartJob.newBuilder()
+            .setName(exchange.getJobName())
+            .setOnlyFailed(exchange.getParameter(FAILED, false));
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return submitChange(exchange, Command.newBuilder().setRestartJob(command));
   }

@@ -62,6 +62,9 @@ public final class TaskEndpoints {
       new Parameter<>("worker", String.class, "Only this worker's tasks.");
   private static final Parameter<TaskState> STATE =
       new Parameter<>("state", TaskState.class, "Only tasks in this state.");
+  private static final Parameter<Boolean> FAILED =
+      new Parameter<>(
+          "failed", Boolean.class, "Only failed tasks whose slot has had no task since.");
   private static final Parameter<Boolean> NEWEST_FIRST =
       new Parameter<>("newest_first", Boolean.class, "Order by descending id.");
   private static final Parameter<OutputStreamName> STREAM =
@@ -102,7 +105,7 @@ public final class TaskEndpoints {
                 READ,
                 "listJobTasks",
                 "List a job's live and recently stopped tasks, by id")
-            .withParameters(STATE, NEWEST_FIRST)
+            .withParameters(STATE, NEWEST_FIRST, FAILED)
             .buildPaged(
                 TaskInfo.class,
                 exchange -> listTasks(exchange, exchange.getJobName(), /* includePurged= */ false)),
@@ -112,7 +115,7 @@ public final class TaskEndpoints {
                 READ,
                 "listTasks",
                 "List live and recently stopped tasks, by id")
-            .withParameters(JOB, WORKER, STATE, NEWEST_FIRST, LabelFilter.SELECTOR)
+            .withParameters(JOB, WORKER, STATE, NEWEST_FIRST, LabelFilter.SELECTOR, FAILED)
             .buildPaged(
                 TaskInfo.class,
                 exchange ->
@@ -138,6 +141,7 @@ public final class TaskEndpoints {
     var paging = new Paging(exchange);
     String workerName = exchange.findParameter(WORKER);
     TaskState taskState = exchange.findParameter(STATE);
+    boolean onlyFailed = exchange.getParameter(FAILED, false);
     LabelFilter labels = LabelFilter.parse(exchange);
     int sign = exchange.getParameter(NEWEST_FIRST, false) ? -1 : 1;
     Visibility visibility = exchange.getVisibility();
@@ -165,6 +169,9 @@ public final class TaskEndpoints {
                           && (includePurged || !isOfPurgedJob(state, task))
                           && (worker == null || task.isOnWorker(worker))
                           && (taskState == null || task.getState() == taskState)
+                          && (!onlyFailed
+                              || (task instanceof TaskEntry.Ended ended
+                                  && ended.isUnresolvedFailure(state)))
                           && (labels.selector() == null
                               || labels.matchesJob(state.findJob(task.jobName()))));
           Set<String> verifiedJobNames = new HashSet<>();
@@ -302,7 +309,7 @@ public final class TaskEndpoints {
 
   private static Content renderLog(LogChunk chunk) {
     if (!chunk.getError().isEmpty()) {
-      throw new ProblemException(502, chunk.getError());
+      throw new ProblemException(chunk.getNotFound() ? 404 : 502, chunk.getError());
     }
     return new Content(
         Content.TEXT,
@@ -330,8 +337,8 @@ public final class TaskEndpoints {
   }
 
   /**
-   * A slot remembers at most one ended task, and a silent worker its lost ones; the change log
-   * supplies other recent ones.
+   * A slot remembers its last ended task and a few failed ones, and a silent worker its lost ones;
+   * the change log supplies other recent ones.
    */
   private Stream<TaskEntry> streamTasks(
       ClusterState state,

@@ -76,7 +76,11 @@ public final class JobViews {
       // Without a running task, a job with an abandoned slot is about to fail.
       startedCount += ends.completedCount() + (startedCount > 0 ? ends.abandonedCount() : 0);
     }
-    return startedCount < getSlotCount(job) ? JobStatus.PENDING : JobStatus.RUNNING;
+    // An array fills one slot after another, so it would otherwise be pending until its last.
+    boolean isArrayRunning = spec.getParallelism() > 0 && startedCount > 0;
+    return startedCount < getSlotCount(job) && !isArrayRunning
+        ? JobStatus.PENDING
+        : JobStatus.RUNNING;
   }
 
   public static JobSummary renderSummary(ClusterState state, JobState job, Visibility visibility) {

@@ -6,12 +6,14 @@ import static dev.tiller.server.http.views.Values.toInstantOrNull;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.ClusterState;
@@ -35,7 +37,7 @@ public sealed interface TaskEntry {
   TaskInfo renderTask(ClusterState state, Visibility visibility, LeaseEnds leaseEnds);
 
   /**
-   * Visits the live tasks of {@code job}, the last task that ended in each slot, and the task that
+   * Visits the live tasks of {@code job}, the ended tasks that its slots record, and the task that
    * failed its rollout.
    */
   static void forEachOfJob(JobState job, Consumer<TaskEntry> action) {
@@ -43,6 +45,11 @@ public sealed interface TaskEntry {
         .forEach(slot -> {
           for (Task task : Slots.getLiveTasks(slot)) {
             action.accept(new Live(job.name(), slot, task));
+          }
+          for (TaskEnd end : slot.getEarlierFailuresList()) {
+            if (end.getTaskId() != slot.getLastEnd().getTaskId()) {
+              action.accept(new Ended(job.name(), slot.getIndex(), end, 0));
+            }
           }
           if (slot.hasLastEnd()) {
             action.accept(
@@ -52,7 +59,7 @@ public sealed interface TaskEntry {
     Rollout rollout = job.record().getRollout();
     if (rollout.hasFailedTask()) {
       var failed = new Ended(job.name(), rollout.getFailedSlotIndex(), rollout.getFailedTask(), 0);
-      if (!failed.isLastOfSlot(job)) {
+      if (!failed.isRecordedInSlot(job)) {
         action.accept(failed);
       }
     }
@@ -136,7 +143,7 @@ public sealed interface TaskEntry {
     public boolean isRecordedIn(ClusterState state) {
       JobState job = state.findJob(jobName);
       return job != null
-          && (isLastOfSlot(job)
+          && (isRecordedInSlot(job)
               || job.record().getRollout().getFailedTask().getTaskId() == getId());
     }
 
@@ -148,9 +155,24 @@ public sealed interface TaskEntry {
               || job.findVersion(end.getJobVersion()) != null);
     }
 
-    private boolean isLastOfSlot(JobState job) {
+    private boolean isRecordedInSlot(JobState job) {
       Slot slot = job.slots().get(slotIndex);
-      return slot != null && slot.getLastEnd().getTaskId() == getId();
+      return slot != null
+          && (slot.getLastEnd().getTaskId() == getId()
+              || slot.getEarlierFailuresList().stream()
+                  .anyMatch(earlier -> earlier.getTaskId() == getId()));
+    }
+
+    /** Returns whether the task has failed, and its slot has had no task since. */
+    public boolean isUnresolvedFailure(ClusterState state) {
+      JobState job = failureCount == 0 ? null : state.findVisibleJob(jobName);
+      Slot slot = job == null ? null : job.slots().get(slotIndex);
+      return job != null
+          && slot != null
+          && !slot.hasTask()
+          && (TaskEnds.isFailure(end.getReason(), job.getSpec().getType())
+              || (end.getReason() != StopReason.COMPLETED
+                  && TaskEnds.hasExhaustedAttempts(job, slot)));
     }
 
     @Override

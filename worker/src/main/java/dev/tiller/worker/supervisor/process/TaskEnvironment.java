@@ -46,6 +46,9 @@ public final class TaskEnvironment {
     }
     // The CLI reads this variable too, so a job may set it.
     variables.putIfAbsent("TILLER_NAMESPACE", Namespaces.getNamespace(launch.getJobName()));
+    if (launch.getSlotCount() > 0) {
+      variables.putIfAbsent("TILLER_COUNT", Integer.toString(launch.getSlotCount()));
+    }
     variables.put("TILLER_JOB", Namespaces.getLocalName(launch.getJobName()));
     variables.put("TILLER_JOB_VERSION", Long.toString(launch.getJobVersion()));
     variables.put("TILLER_SLOT", Integer.toString(launch.getSlotIndex()));
