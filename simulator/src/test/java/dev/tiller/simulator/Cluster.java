@@ -136,19 +136,6 @@ final class Cluster {
         .setPortCount(4)
         .addAttributes(Variable.newBuilder().setName("meta.rack").setValue("r" + index % 3))
         .addAttributes(Capabilities.createAttribute(Capabilities.PROMISES))
-        .addAttributes(
-            Variable.newBuilder().setName(Capabilities.START_LEASE_ATTRIBUTE).setValue("true"))
-        .build();
-  }
-
-  /** Removes the opt-in to start leases that {@link #createWorkerInfo} adds. */
-  static WorkerInfo disableStartLeases(WorkerInfo info) {
-    return info.toBuilder()
-        .clearAttributes()
-        .addAllAttributes(
-            info.getAttributesList().stream()
-                .filter(each -> !each.getName().equals(Capabilities.START_LEASE_ATTRIBUTE))
-                .toList())
         .build();
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every server's gateway thread stalls, as in a burst, while no link or server has failed. */
 class GatewayStallTest extends DirectedTest {
@@ -19,9 +18,6 @@ class GatewayStallTest extends DirectedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N1080: a start lease ends while the gateways are saturated",
-      withExceptions = AssertionError.class)
   void unconfirmedTaskOutlastsAStallOfAllGateways() {
     startTask(/* isConfirmed= */ false);
     stallGateways(3 * SECOND);

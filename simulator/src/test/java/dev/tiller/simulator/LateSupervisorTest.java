@@ -24,9 +24,6 @@ class LateSupervisorTest implements EventLoop {
           .setTemplate(Jobs.createService("service", 1).getTask())
           .build();
 
-  private static final TaskLaunch UNCONFIRMED_LAUNCH =
-      LAUNCH.toBuilder().setStartLeaseMs(3_000).build();
-
   private final EventQueue events = new EventQueue(1);
   private final List<TaskReport> reports = new ArrayList<>();
   private long pausedNanos;
@@ -62,34 +59,6 @@ class LateSupervisorTest implements EventLoop {
     pausedNanos = 20 * SECOND;
     supervisor.extendOnPromises(readRawNanos() + 10 * SECOND);
     supervisor.startTask(LAUNCH);
-
-    assertThat(runAndGetStopReason(SECOND)).isEqualTo(StopReason.LEASE_EXPIRED);
-    assertThat(reports.getLast().getStarted()).isFalse();
-  }
-
-  @Test
-  void confirmationExtendsATaskBeforeItsStartDeadline() {
-    supervisor.startTask(UNCONFIRMED_LAUNCH);
-    pausedNanos = 2 * SECOND;
-    supervisor.confirmTask(1);
-
-    assertThat(runAndGetStopReason(10 * SECOND)).isEqualTo(StopReason.NONE);
-  }
-
-  @Test
-  void confirmationExtendsNoTaskAfterItsStartDeadline() {
-    supervisor.startTask(UNCONFIRMED_LAUNCH);
-    pausedNanos = 3 * SECOND;
-    supervisor.confirmTask(1);
-
-    assertThat(runAndGetStopReason(SECOND)).isEqualTo(StopReason.LEASE_EXPIRED);
-  }
-
-  @Test
-  void noTaskStartsAfterItsStartDeadline() {
-    pausedNanos = 3 * SECOND;
-    supervisor.extendOnPromises(readRawNanos() + 10 * SECOND);
-    supervisor.startTask(UNCONFIRMED_LAUNCH);
 
     assertThat(runAndGetStopReason(SECOND)).isEqualTo(StopReason.LEASE_EXPIRED);
     assertThat(reports.getLast().getStarted()).isFalse();

@@ -55,40 +55,12 @@ class SilentWorkerTest extends DirectedTest {
     heal.run();
   }
 
-  private boolean usesStartLeases = true;
-
   @Test
+  @ExpectedToFail(
+      value = "N704: under an established leader, a task sent to a silent worker awaits its lease",
+      withExceptions = AssertionError.class)
   void jobsOfTheFirstSecondAfterTheLossStartWithinFiveSeconds() {
     startFleet();
-    // No server clears a loss in its first 11.2 s.
-    cluster.runFor(6 * SECOND);
-
-    assertJobsStartWithinFiveSecondsOfALoss();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N1101: no loss is cleared in the first 11.2 s of a majority of the servers",
-      withExceptions = AssertionError.class)
-  void jobsStartWithinFiveSecondsOfALossSoonAfterTheServersStart() {
-    startFleet();
-
-    assertJobsStartWithinFiveSecondsOfALoss();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N704: by default, a task that is sent to a silent worker waits for its lease",
-      withExceptions = AssertionError.class)
-  void jobsStartWithinFiveSecondsOfALossByDefault() {
-    usesStartLeases = false;
-    startFleet();
-    cluster.runFor(6 * SECOND);
-
-    assertJobsStartWithinFiveSecondsOfALoss();
-  }
-
-  private void assertJobsStartWithinFiveSecondsOfALoss() {
     Runnable heal = isolateMachines(listMachines("dc0"));
 
     submitJobs(getFollower(), SECOND);
@@ -321,7 +293,7 @@ class SilentWorkerTest extends DirectedTest {
           Cluster.createWorkerInfo(index).toBuilder().setDatacenter("dc" + index % 3);
       info.setAttributes(
           0, Variable.newBuilder().setName("meta.rack").setValue("r" + index / 3 / RACK_SIZE));
-      cluster.addMachine(usesStartLeases ? info.build() : Cluster.disableStartLeases(info.build()));
+      cluster.addMachine(info.build());
     }
     faults = new Faults(cluster);
     configureNetwork.run();

@@ -34,7 +34,7 @@ class SiteLossTest extends DirectedTest {
     cluster.runFor(22 * SECOND);
 
     assertThat(measureStarts(lossNanos - SECOND, lossNanos + SECOND).getMax())
-        .isBetween(3 * SECOND, 5 * SECOND);
+        .isLessThan(2 * SECOND);
     assertThat(measureStarts(lossNanos + SECOND, Long.MAX_VALUE).getMax()).isLessThan(SECOND);
     assertThat(getRunning("service"))
         .hasSize(150)

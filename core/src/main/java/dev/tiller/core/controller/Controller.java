@@ -77,6 +77,7 @@ public final class Controller {
   private final WorkerCommands workerCommands;
   private final LeaseMonitor leaseMonitor;
   private final long termMarkId;
+  private final long firstSequence;
   private final KeyRetention keyRetention;
   private final TokenSweep tokenSweep;
   private final ReleaseRoller releases;
@@ -115,6 +116,8 @@ public final class Controller {
                 placements.getFaultyWorkers(),
                 counters));
     this.leaseMonitor = new LeaseMonitor(proposed, queue, counters);
+    this.firstSequence = proposed.getSequence();
+    proposed.recordStaleRenewals();
     this.termMarkId = random.nextLong() | 1;
     this.keyRetention = new KeyRetention(proposed);
     this.tokenSweep = new TokenSweep(proposed);
@@ -209,6 +212,9 @@ public final class Controller {
       stripped.getWorkerBatchBuilder().clearRenewals().clearRegistrations();
       decideGuarded(stripped.build());
       return Results.createError(Code.UNAVAILABLE, "the batch's renewals were delayed");
+    }
+    if (command.getWorkerBatch().getRenewalsCount() > 0 && acceptedSequence < firstSequence) {
+      proposed.recordStaleRenewals();
     }
     if (!command.hasIdempotencyKey()) {
       return isLate && !command.hasWorkerBatch() && !command.hasReadBarrier()

@@ -35,6 +35,11 @@ public final class ProposedFork extends ProposedState {
     maxTaskId = newPrecedingTaskId + taskIdCount;
   }
 
+  @Override
+  public void requestLeaseCheck(int workerId) {
+    runShared(() -> parent.requestLeaseCheck(workerId));
+  }
+
   public void endRound() {
     fork = null;
     clearUndoActions();

@@ -13,9 +13,12 @@ import dev.tiller.core.state.apply.ForkedState;
 import dev.tiller.core.state.apply.PendingHashes;
 import dev.tiller.core.state.apply.SerialTransactionException;
 import dev.tiller.core.state.apply.TransactionApplier;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ public sealed class ProposedState permits ProposedFork {
   private final long term;
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Runnable> undoActions = new ArrayList<>();
+  private final IntSet leaseCheckWorkerIds = new IntOpenHashSet();
   private ClusterState state;
   private boolean defersHashes;
   private PendingHashes hashes = new PendingHashes();
@@ -50,6 +54,7 @@ public sealed class ProposedState permits ProposedFork {
   private long decidedAtMillis;
   private String tokenName = "";
   private long surgeAfterChangeCount;
+  private long staleRenewalSequence;
   private boolean isForked;
 
   public ProposedState(ClusterState state, int serverId, long term) {
@@ -137,6 +142,26 @@ public sealed class ProposedState permits ProposedFork {
 
   public void recordSurgeAfterChange() {
     surgeAfterChangeCount++;
+  }
+
+  /** Returns the last sequence that may have a renewal which was sent before this term. */
+  public long getStaleRenewalSequence() {
+    return staleRenewalSequence;
+  }
+
+  /** Declares that the entries up to the open one may have renewals from before this term. */
+  public void recordStaleRenewals() {
+    staleRenewalSequence = sequence;
+  }
+
+  /** Makes the next lease scan visit the worker's tasks, whatever the age of its last renewal. */
+  public void requestLeaseCheck(int workerId) {
+    leaseCheckWorkerIds.add(workerId);
+  }
+
+  public void drainLeaseChecks(IntConsumer action) {
+    leaseCheckWorkerIds.forEach(action);
+    leaseCheckWorkerIds.clear();
   }
 
   public boolean hasTransactions() {
@@ -284,6 +309,7 @@ public sealed class ProposedState permits ProposedFork {
   /** Takes the sequence and the time of {@code parent}, and restarts the counters at 0. */
   final void inheritContext(ProposedState parent) {
     sequence = parent.sequence;
+    staleRenewalSequence = parent.staleRenewalSequence;
     nowNanos = parent.nowNanos;
     wallMillis = parent.wallMillis;
     tokenName = "";

@@ -1,9 +1,9 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.decision.DeferredLeases;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.FailedAttempts;
 import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.decision.StartLeases;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.SlotReservations;
@@ -175,7 +175,7 @@ public final class JobEdit {
   boolean mustLeave(@Nullable Slot slot, int workerId) {
     WorkerState worker = proposed.getState().findWorker(workerId);
     return worker != null
-        && Fit.isFaulty(worker)
+        && (Fit.isFaulty(worker) || (worker.isUnresponsive() && slot != null && !slot.hasTask()))
         && !goal.strategy().hasSlotPerWorker()
         && !goal.isPinned(slot);
   }
@@ -247,7 +247,8 @@ public final class JobEdit {
             .setCpuMillis(resources.getCpuMillis())
             .setMemoryMib(resources.getMemoryMib())
             .setLeaseMs(spec.getTask().getLeaseMs())
-            .setStartLeaseMs(StartLeases.chooseMillis(proposed.getState(), worker, spec, replaced))
+            .setLeaseAfterSequence(
+                DeferredLeases.chooseSequence(proposed, worker, spec, slot, replaced))
             .setExtra(goal.isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
     if (spec.getUpdate().getMinHealthyMs() > 0 && FeatureLevels.hasLevel4(proposed.getState())) {

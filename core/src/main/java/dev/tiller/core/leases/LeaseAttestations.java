@@ -39,14 +39,6 @@ final class LeaseAttestations {
     getProof(Leases.DEFAULT_LEASE_MILLIS);
   }
 
-  /** Returns those that were made after healthy workers had had time to renew. */
-  LeaseAttestations excludeGrace() {
-    return new LeaseAttestations(
-        cluster,
-        attestations.stream().filter(attestation -> !attestation.getDuringGrace()).toList(),
-        neededElapsedMillis);
-  }
-
   /** Returns the newest sequence for which any server attests any time, or -1. */
   long getNewestSequence() {
     return attestations.isEmpty() ? -1 : attestations.getFirst().getSequence();
@@ -97,9 +89,7 @@ final class LeaseAttestations {
   }
 
   private List<Attestation> selectProof(int leaseMillis) {
-    int roundedMillis =
-        leaseMillis == Leases.START_LEASE_MILLIS ? leaseMillis : (int) roundUpMillis(leaseMillis);
-    neededElapsedMillis.add(Leases.getExpiryMillis(roundedMillis));
+    neededElapsedMillis.add(Leases.getExpiryMillis((int) roundUpMillis(leaseMillis)));
     List<Attestation> proof = new ArrayList<>();
     for (Attestation attestation : attestations) {
       if (attestation.getElapsedMs() >= Leases.getExpiryMillis(leaseMillis)

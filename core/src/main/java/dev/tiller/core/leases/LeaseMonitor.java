@@ -9,7 +9,6 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
-import dev.tiller.core.leases.LossEvidence.Lease;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
@@ -47,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * removes the workers that an operator declares to be off.
  */
 public final class LeaseMonitor {
-  private static final long SCAN_INTERVAL_NANOS = 125_000_000;
+  private static final long SCAN_INTERVAL_NANOS = 250_000_000;
   private static final int SCANNED_WORKERS_PER_STEP = 1024;
 
   /** Checking a worker's tasks takes as long as scanning this many workers. */
@@ -67,7 +66,7 @@ public final class LeaseMonitor {
   private static final long MIN_DEADLINE_RETENTION_NANOS = 2_000_000_000;
 
   /** Bounds the writes while thousands of workers are slow to reconnect. */
-  private static final int MAX_DISCONNECTIONS_PER_SCAN = 32;
+  private static final int MAX_DISCONNECTIONS_PER_SCAN = 64;
 
   private final ProposedState proposed;
   private final JobQueue queue;
@@ -81,14 +80,10 @@ public final class LeaseMonitor {
   private ClearedAttestations clearedAttestations = ClearedAttestations.NONE;
   private LeaseAttestations attestations =
       new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of(), neededElapsedMillis);
-
-  /** The newest sequence in any attestation, including those during a grace period. */
-  private long attestedSequence;
-
   private LossEvidence losses;
   private final RenewalQueue renewalQueue = new RenewalQueue();
-  // Tasks start only on the current incarnation, so a worker stays here until its record changes.
-  private final Int2ObjectMap<Worker> recordsWithoutRetiredTask = new Int2ObjectOpenHashMap<>();
+  // A worker stays here until its record changes, or a check of its leases is requested.
+  private final Int2ObjectMap<Worker> recordsWithoutStrandedTask = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<PendingDeadlines> deadlinesByWorker = new Int2ObjectOpenHashMap<>();
   // Those of the visited worker, from its first page on.
   private @Nullable PendingDeadlines collectedDeadlines;
@@ -98,8 +93,9 @@ public final class LeaseMonitor {
   private IntList dueIds = IntList.of();
   private int visitedCount;
   private long slotCursor = SlotPage.FIRST_CURSOR;
-  // The visited worker's record at its first page, or null once a page may have had a retired task.
-  private @Nullable Worker recordWithoutRetiredTask;
+  // The visited worker's record at its first page, or null once a page may have had a stranded
+  // task.
+  private @Nullable Worker recordWithoutStrandedTask;
 
   public LeaseMonitor(ProposedState proposed, JobQueue queue, ControllerCounters counters) {
     this.proposed = proposed;
@@ -157,9 +153,7 @@ public final class LeaseMonitor {
     neededElapsedMillis.clear();
     ClusterInfo info = proposed.getState().getClusterInfo();
     latestAttestations = newAttestations;
-    var allAttestations = new LeaseAttestations(info, newAttestations, neededElapsedMillis);
-    attestations = allAttestations.excludeGrace();
-    attestedSequence = allAttestations.getNewestSequence();
+    attestations = new LeaseAttestations(info, newAttestations, neededElapsedMillis);
     losses = createLossEvidence();
     // The lost history may have workers of any version.
     int holdMillis = SlewedClocks.getSlewedLeaseMillis(info.getHoldMs());
@@ -167,7 +161,11 @@ public final class LeaseMonitor {
       Epochs.releaseHold(proposed);
     }
     PromiseTermChanges.retireFormerTerms(proposed, attestations);
-    dueIds = renewalQueue.pollDueIds(proposed.getState(), attestedSequence);
+    proposed.drainLeaseChecks(workerId -> {
+      recordsWithoutStrandedTask.remove(workerId);
+      renewalQueue.expediteId(workerId);
+    });
+    dueIds = renewalQueue.pollDueIds(proposed.getState(), attestations.getNewestSequence());
     visitedCount = 0;
     disconnectionCount = 0;
   }
@@ -191,7 +189,8 @@ public final class LeaseMonitor {
         // The deadlines would retain an old version of the worker's slots.
         deadlinesByWorker.remove(workerId);
       }
-      if (worker != null && (isOverdue ? !checkChangedSlots(worker) : mayHaveRetiredTask(worker))) {
+      if (worker != null
+          && (isOverdue ? !checkChangedSlots(worker) : mayHaveStrandedTask(worker))) {
         SlotPage page = worker.readSlotPage(slotCursor);
         budget -= (isOverdue ? EXPIRY_COST : 0) + page.slots().size();
         checkPage(worker, page);
@@ -215,7 +214,7 @@ public final class LeaseMonitor {
     WorkerState worker = proposed.getState().findWorker(workerId);
     if (worker == null) {
       return proposed.getSequence();
-    } else if (isOverdue(worker) || mayHaveRetiredTask(worker)) {
+    } else if (isOverdue(worker) || mayHaveStrandedTask(worker)) {
       return RenewalQueue.DUE;
     }
     return hasLease(worker)
@@ -267,13 +266,13 @@ public final class LeaseMonitor {
   private void checkPage(WorkerState worker, SlotPage page) {
     proposed.addWork((long) WORK_PER_SLOT * page.slots().size());
     if (slotCursor == SlotPage.FIRST_CURSOR) {
-      recordWithoutRetiredTask = worker.worker();
+      recordWithoutStrandedTask = worker.worker();
       deadlinesByWorker.remove(worker.id());
       // A worker that is overdue at its first page stays so until it renews or changes.
       collectedDeadlines = isOverdue(worker) ? createDeadlines(worker) : null;
     }
-    if (isOverdue(worker) || hasRetiredTask(worker, page)) {
-      recordWithoutRetiredTask = null;
+    if (isOverdue(worker) || hasStrandedTask(worker, page)) {
+      recordWithoutStrandedTask = null;
       expireWorker(
           worker,
           page.slots(),
@@ -281,8 +280,8 @@ public final class LeaseMonitor {
       if (page.isLast() && collectedDeadlines != null) {
         deadlinesByWorker.put(worker.id(), collectedDeadlines);
       }
-    } else if (page.isLast() && recordWithoutRetiredTask != null) {
-      recordsWithoutRetiredTask.put(worker.id(), recordWithoutRetiredTask);
+    } else if (page.isLast() && recordWithoutStrandedTask != null) {
+      recordsWithoutStrandedTask.put(worker.id(), recordWithoutStrandedTask);
     }
   }
 
@@ -323,30 +322,16 @@ public final class LeaseMonitor {
     renewalQueue.clear();
     dueIds = IntList.of();
     slotCursor = SlotPage.FIRST_CURSOR;
-    recordsWithoutRetiredTask.clear();
+    recordsWithoutStrandedTask.clear();
     deadlinesByWorker.clear();
     collectedDeadlines = null;
-    recordWithoutRetiredTask = null;
+    recordWithoutStrandedTask = null;
   }
 
   private boolean isOverdue(WorkerState worker) {
     return worker.isDeclaredOff()
-        || (proposed.getState().getRenewalSequence(worker.id())
-                <= (isSuspected(worker) ? attestedSequence : attestations.getNewestSequence())
+        || (proposed.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
             && hasLease(worker));
-  }
-
-  /** Such a worker's silence is not explained by a disturbance of the servers. */
-  private static boolean isSuspected(WorkerState worker) {
-    return worker.status() != Worker.Status.READY || worker.isUnresponsive();
-  }
-
-  private Lease getLease(WorkerState worker, Task task) {
-    long sequence = proposed.getState().getRenewalSequence(task);
-    return Slots.isUnconfirmed(task, proposed.getState().getClusterInfo())
-        ? new Lease(sequence, task.getStartLeaseMs(), isSuspected(worker))
-        : new Lease(
-            sequence, SlewedClocks.getMaxLeaseMillis(worker, task), /* skipsGrace= */ false);
   }
 
   private static boolean hasLease(WorkerState worker) {
@@ -360,20 +345,33 @@ public final class LeaseMonitor {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private boolean mayHaveRetiredTask(WorkerState worker) {
-    if (recordsWithoutRetiredTask.get(worker.id()) == worker.worker()) {
+  private boolean mayHaveStrandedTask(WorkerState worker) {
+    if (recordsWithoutStrandedTask.get(worker.id()) == worker.worker()) {
       return false;
-    } else if (worker.worker().getRetiredIncarnationsCount() == 0) {
+    } else if (worker.worker().getRetiredIncarnationsCount() == 0 && !isSuspected(worker)) {
       // Later scans then compare the reference, and do not load the record.
-      recordsWithoutRetiredTask.put(worker.id(), worker.worker());
+      recordsWithoutStrandedTask.put(worker.id(), worker.worker());
       return false;
     }
     return true;
   }
 
-  private static boolean hasRetiredTask(WorkerState worker, SlotPage page) {
+  /** A stranded task needs a check although its worker is not overdue. */
+  private boolean hasStrandedTask(WorkerState worker, SlotPage page) {
     return page.slots().stream()
-        .anyMatch(assigned -> assigned.slot().getTask().getIncarnation() != worker.incarnation());
+        .map(assigned -> assigned.slot().getTask())
+        .anyMatch(
+            task -> task.getIncarnation() != worker.incarnation() || isRevocable(worker, task));
+  }
+
+  private static boolean isSuspected(WorkerState worker) {
+    return worker.status() != Worker.Status.READY || worker.isUnresponsive();
+  }
+
+  /** Returns whether the task has not started, and is unlikely to. */
+  private boolean isRevocable(WorkerState worker, Task task) {
+    return proposed.getState().isAwaitingLease(task)
+        && (isSuspected(worker) || task.getIncarnation() != worker.incarnation());
   }
 
   /** Updates the worker's status, and ends the tasks of {@code slots} whose lease has run out. */
@@ -397,12 +395,7 @@ public final class LeaseMonitor {
     // Neither a task with a short lease nor an extra slot may be placed on the silent worker.
     if (transaction.getPutWorkersCount() == 0
         && worker.status() == Worker.Status.READY
-        && (attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)
-            || (transaction.hasClearanceRound()
-                && getLosses()
-                    .isLost(
-                        new Lease(
-                            renewalSequence, Leases.START_LEASE_MILLIS, isSuspected(worker)))))) {
+        && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(
           WorkerCommands.changeStatus(proposed, worker, Worker.Status.DISCONNECTED));
     }
@@ -472,12 +465,18 @@ public final class LeaseMonitor {
       if (task.getWorkerId() != worker.id()) {
         continue;
       }
-      Lease lease = getLease(worker, task);
+      int leaseMillis = SlewedClocks.getMaxLeaseMillis(worker, task);
       if (worker.worker().getDeclaredOff()) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.WORKER_REMOVED).build());
-      } else if (deadlines.checkLease(getLosses(), lease)) {
+      } else if (isRevocable(worker, task)) {
+        ends.add(
+            TaskEnds.createEnd(proposed, task, StopReason.LOST)
+                .setDetail("the worker fell silent before the task could start")
+                .build());
+      } else if (deadlines.checkLease(
+          getLosses(), proposed.getState().getRenewalSequence(task), leaseMillis)) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.LOST).build());
-        getLosses().addProof(lease, proof, transaction);
+        getLosses().addProof(leaseMillis, proof, transaction);
       }
     }
     JobState job = proposed.getState().findJob(assigned.jobName());

@@ -2,7 +2,6 @@ package dev.tiller.core.leases;
 
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
-import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.Transaction;
 import java.util.List;
@@ -11,16 +10,8 @@ import java.util.SortedSet;
 
 /** Decides which leases have ended without a promise in their stead, and proves it to apply. */
 final class LossEvidence {
-  /**
-   * A task's lease from the renewal at {@code sequence}.
-   *
-   * @param skipsGrace whether it ends also just after a disturbance of the servers
-   */
-  record Lease(long sequence, int millis, boolean skipsGrace) {}
-
   private final ClusterInfo cluster;
   private final ClearedAttestations cleared;
-  private final LeaseAttestations allAttestations;
   private final LeaseAttestations attestations;
 
   /**
@@ -33,16 +24,13 @@ final class LossEvidence {
       SortedSet<Long> neededElapsedMillis) {
     this.cluster = cluster;
     this.cleared = candidate.isSufficient(cluster) ? candidate : ClearedAttestations.NONE;
-    this.allAttestations =
+    this.attestations =
         new LeaseAttestations(
             cluster,
             cluster.hasPromiseTerms() ? cleared.attestations() : latest,
             neededElapsedMillis);
-    this.attestations = allAttestations.excludeGrace();
     if (cluster.hasPromiseTerms()) {
-      // A loss must not wait for the servers to learn that these times are needed.
       attestations.getProof(Promises.PROMISE_MILLIS);
-      attestations.getProof(Leases.START_LEASE_MILLIS);
     }
   }
 
@@ -51,20 +39,18 @@ final class LossEvidence {
     return cluster == current;
   }
 
-  /** Returns whether the task of {@code lease} is dead. */
-  boolean isLost(Lease lease) {
-    return getAttestations(lease).isExpired(lease.sequence(), lease.millis());
+  /**
+   * Returns whether a task with {@code leaseMillis} from the renewal at {@code sequence} is dead.
+   */
+  boolean isLost(long sequence, int leaseMillis) {
+    return attestations.isExpired(sequence, leaseMillis);
   }
 
-  private LeaseAttestations getAttestations(Lease lease) {
-    return lease.skipsGrace() ? allAttestations : attestations;
-  }
-
-  /** Adds what apply needs to accept the loss of the task of {@code lease}. */
-  void addProof(Lease lease, Set<Attestation> proof, Transaction.Builder transaction) {
-    proof.addAll(getAttestations(lease).getProof(lease.millis()));
+  /** Adds what apply needs to accept the loss of a task with {@code leaseMillis}. */
+  void addProof(int leaseMillis, Set<Attestation> proof, Transaction.Builder transaction) {
+    proof.addAll(attestations.getProof(leaseMillis));
     if (cluster.hasPromiseTerms()) {
-      proof.addAll(allAttestations.getProof(Promises.PROMISE_MILLIS));
+      proof.addAll(attestations.getProof(Promises.PROMISE_MILLIS));
       transaction.setClearanceRound(cleared.round());
     }
   }

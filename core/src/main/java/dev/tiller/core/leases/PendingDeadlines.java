@@ -1,6 +1,5 @@
 package dev.tiller.core.leases;
 
-import dev.tiller.core.leases.LossEvidence.Lease;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * only the slots that have changed.
  */
 final class PendingDeadlines {
+  private record Lease(long sequence, int leaseMillis) {}
 
   private record Silence(long sequence, long elapsedMillis) {}
 
@@ -32,9 +32,9 @@ final class PendingDeadlines {
   }
 
   /** Records a task's lease, and returns whether the task is dead. */
-  boolean checkLease(LossEvidence losses, Lease lease) {
-    leases.add(lease);
-    return losses.isLost(lease);
+  boolean checkLease(LossEvidence losses, long sequence, int leaseMillis) {
+    leases.add(new Lease(sequence, leaseMillis));
+    return losses.isLost(sequence, leaseMillis);
   }
 
   /** Records a job's {@code surge_after}, and returns whether it has passed. */
@@ -82,7 +82,7 @@ final class PendingDeadlines {
   /** Asks {@code attestations} for each deadline, so that the servers keep attesting its time. */
   private boolean hasPassedDeadline(LeaseAttestations attestations, LossEvidence losses) {
     for (Lease lease : leases) {
-      if (losses.isLost(lease)) {
+      if (losses.isLost(lease.sequence(), lease.leaseMillis())) {
         return true;
       }
     }

@@ -3,6 +3,8 @@ package dev.tiller.core.leases;
 import dev.tiller.core.state.ClusterState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 
@@ -15,6 +17,8 @@ final class RenewalQueue {
   static final long DUE = Long.MIN_VALUE;
 
   private final Long2ObjectSortedMap<IntList> idsBySequence = new Long2ObjectRBTreeMap<>();
+
+  private final IntSet expeditedIds = new IntOpenHashSet();
 
   /** Each lower id, also one without a worker, is queued or has been polled. */
   private int idCount;
@@ -34,6 +38,12 @@ final class RenewalQueue {
     while (!idsBySequence.isEmpty() && idsBySequence.firstLongKey() <= sequence) {
       dueIds.addAll(idsBySequence.remove(idsBySequence.firstLongKey()));
     }
+    if (!expeditedIds.isEmpty()) {
+      idsBySequence
+          .values()
+          .forEach(ids -> ids.removeIf(id -> expeditedIds.contains(id) && dueIds.add(id)));
+      expeditedIds.clear();
+    }
     for (int endId = state.getWorkers().findLastKey() + 1; idCount < endId; idCount++) {
       dueIds.add(idCount);
     }
@@ -45,10 +55,8 @@ final class RenewalQueue {
     idsBySequence.computeIfAbsent(sequence, _ -> new IntArrayList()).add(workerId);
   }
 
-  /** Makes a worker due, unless it has been polled. It searches all ids. */
+  /** Makes a worker due at the next poll. */
   void expediteId(int workerId) {
-    if (idsBySequence.values().stream().anyMatch(ids -> ids.rem(workerId))) {
-      addId(workerId, DUE);
-    }
+    expeditedIds.add(workerId);
   }
 }

@@ -32,16 +32,11 @@ public final class Capabilities {
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
   public static final String RAW_CLOCK = "raw_clock";
 
-  /** The supervisor counts the voters' promises, and enforces start leases. No job requires it. */
-  public static final String PROMISES = "promises";
-
   /**
-   * With the value "true", the worker's new tasks get a start lease, so that a task that is sent to
-   * it just as it falls silent runs elsewhere after 5 s instead of a lease. It is off by default,
-   * because a stall of about 1 s then stops the tasks that are starting. Set it on workers with
-   * spare CPU whose jobs have long leases. See journal/start-deadline.md.
+   * The supervisor counts the voters' promises, and the agent obeys deferred leases. No job
+   * requires it.
    */
-  public static final String START_LEASE_ATTRIBUTE = "meta.start_lease";
+  public static final String PROMISES = "promises";
 
   // In a capability, each of these is followed by a dot and a name.
   public static final String HOST_VOLUME = "host_volume";

@@ -6,10 +6,6 @@ import java.util.List;
 public final class Leases {
   public static final int MIN_LEASE_MILLIS = 5_000;
   public static final int DEFAULT_LEASE_MILLIS = 20_000;
-
-  /** The lease of a task whose first report is not recorded. See journal/start-deadline.md. */
-  public static final int START_LEASE_MILLIS = 3_500;
-
   public static final int MAX_LEASE_MILLIS = 7 * 24 * 3_600_000;
 
   /** The default of {@code max_lease}, a server's own bound. */

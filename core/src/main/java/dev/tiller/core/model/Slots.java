@@ -71,14 +71,6 @@ public final class Slots {
     return task.getStartedAtMs() != 0;
   }
 
-  /**
-   * Returns whether the task's start lease bounds its life. A forced recovery or a restore may have
-   * lost the report that ended it.
-   */
-  public static boolean isUnconfirmed(Task task, ClusterInfo cluster) {
-    return task.getStartLeaseMs() != 0 && task.getId() >= cluster.getEpochSequence();
-  }
-
   /** The exit code is also 0 if no process exited, as after a failed start. */
   public static boolean hasExitCode(TaskEnd end) {
     return end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;

@@ -268,6 +268,17 @@ public final class ClusterState {
     return getRenewalSequence(task.getWorkerId());
   }
 
+  /**
+   * Returns whether no renewal has begun the lease of {@code task}, which therefore has not
+   * started. A forced recovery or a restore may have lost such a renewal for a task of an earlier
+   * epoch.
+   */
+  public boolean isAwaitingLease(Task task) {
+    return task.getLeaseAfterSequence() != 0
+        && task.getLeaseAfterSequence() >= clusterInfo.getEpochSequence()
+        && getRenewalSequence(task) <= task.getLeaseAfterSequence();
+  }
+
   /** Returns whether a live task's lease is too short to outlast two leaders' stall timeouts. */
   public boolean hasShortLeaseTask() {
     return shortLeaseTaskCount > 0;

@@ -47,7 +47,7 @@ public final class WorkerState {
   private final boolean revoked;
   private final boolean diskPressure;
   private final boolean exiting;
-  private final boolean enforcesStartLeases;
+  private final boolean supportsDeferredLeases;
   private final boolean hasFault;
   private final boolean hasHold;
   private final boolean unresponsive;
@@ -95,9 +95,8 @@ public final class WorkerState {
         attributes[2 * index + 1] = info.getAttributes(index).getValue().intern();
       }
       this.exiting = findAttribute(Capabilities.EXITING_ATTRIBUTE) != null;
-      this.enforcesStartLeases =
-          findAttribute(Capabilities.ATTRIBUTE_PREFIX + Capabilities.PROMISES) != null
-              && "true".equals(findAttribute(Capabilities.START_LEASE_ATTRIBUTE));
+      this.supportsDeferredLeases =
+          findAttribute(Capabilities.ATTRIBUTE_PREFIX + Capabilities.PROMISES) != null;
       this.diskPressure = findAttribute(Capabilities.DISK_PRESSURE_ATTRIBUTE) != null;
       this.cpuCapacity = info.getCpuMillis();
       this.memoryCapacity = info.getMemoryMib();
@@ -117,7 +116,7 @@ public final class WorkerState {
       this.datacenter = sameRecord.datacenter;
       this.attributes = sameRecord.attributes;
       this.exiting = sameRecord.exiting;
-      this.enforcesStartLeases = sameRecord.enforcesStartLeases;
+      this.supportsDeferredLeases = sameRecord.supportsDeferredLeases;
       this.diskPressure = sameRecord.diskPressure;
       this.cpuCapacity = sameRecord.cpuCapacity;
       this.memoryCapacity = sameRecord.memoryCapacity;
@@ -311,8 +310,8 @@ public final class WorkerState {
     return revoked;
   }
 
-  public boolean enforcesStartLeases() {
-    return enforcesStartLeases;
+  public boolean supportsDeferredLeases() {
+    return supportsDeferredLeases;
   }
 
   public boolean isExiting() {

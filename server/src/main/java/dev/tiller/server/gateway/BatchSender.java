@@ -227,17 +227,18 @@ final class BatchSender {
               inFlightCount--;
               listener.onBatchApplied(renewals, sequence, expired);
               if (!expired) {
-                reportRequests.forEach(this::confirmReports);
+                reportRequests.forEach(BatchSender::confirmReports);
               }
               flush();
             }));
   }
 
-  private void confirmReports(ReportRequest request) {
-    Session session = request.session();
-    ReportsApplied.Builder answer = ReportsApplied.newBuilder().setRequestId(request.requestId());
-    session.unconfirmedTasks.confirmTasks(session, stateSupplier.get(), answer);
-    session.sendMessage(GatewayMessage.newBuilder().setReportsApplied(answer));
+  private static void confirmReports(ReportRequest request) {
+    request
+        .session()
+        .sendMessage(
+            GatewayMessage.newBuilder()
+                .setReportsApplied(ReportsApplied.newBuilder().setRequestId(request.requestId())));
   }
 
   /** Returns the weight that was added. */

@@ -286,7 +286,7 @@ final class GatewayShard {
     probes.recordRenewal(state, session);
     if (session.assignments.isWorkerInHistory(state)) {
       heldRenewals.dropRenewal(session);
-      queueRenewal(renewal, promoted);
+      queueRenewal(renewal, promoted || renew.getUrgent());
     } else {
       heldRenewals.holdRenewal(renewal, renew.getPosition());
     }
@@ -302,7 +302,6 @@ final class GatewayShard {
 
   private void handleReports(Session session, TaskReports reports) {
     session.reportRequestId = reports.getRequestId();
-    session.unconfirmedTasks.addTasks(reports);
     if (reports.hasPosition()) {
       session.assignments.recordPosition(reports.getPosition());
     }
@@ -377,6 +376,7 @@ final class GatewayShard {
         Grant.newBuilder()
             .setRequestId(renewal.requestId())
             .setAssignmentVersion(worker.assignmentVersion())
+            .setRenewalSequence(state.getRenewalSequence(worker.id()))
             .setSequence(session.sentSequence)
             .setPosition(Histories.getPosition(state))
             .setPrefersStandby(host.prefersOtherServers())

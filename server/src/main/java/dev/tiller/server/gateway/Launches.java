@@ -62,7 +62,7 @@ final class Launches {
             volumeId != 0 && volumeId != task.getId() && !slot.getVolume().getCreationPending())
         .setNamespaceCreationId(state.getNamespaces().getCreationId(jobName))
         .addAllPorts(task.getPortsList())
-        .setStartLeaseMs(task.getStartLeaseMs())
+        .setLeaseAfterSequence(task.getLeaseAfterSequence())
         .setReportsCheckFailures(
             spec.getTask().hasHealthCheck()
                 && spec.getType() != JobType.BATCH

@@ -19,7 +19,6 @@ final class Session {
   final AssignmentSender assignments;
   final VolumeSync volumes;
   final ProbeState probe = new ProbeState();
-  final UnconfirmedTasks unconfirmedTasks = new UnconfirmedTasks();
 
   /** The latest report of each task that is not in a batch yet. */
   final Long2ObjectMap<TaskReport> reports = new Long2ObjectLinkedOpenHashMap<>(0);

@@ -46,10 +46,7 @@ public final class Attester {
 
   /** Adds what the leader's {@code request} asks for to a follower's {@code status}. */
   void answerLeader(PeerStatus request, PeerStatus.Builder status) {
-    // A leader of version 0.3.0, which has no rounds, would ignore during_grace.
-    if (request.getRoundId() != 0 || monitor.mayAttest(context.readNanos())) {
-      status.addAllAttestations(createAttestations(request.getRequestedElapsedMsList()));
-    }
+    status.addAllAttestations(createAttestations(request.getRequestedElapsedMsList()));
     Clearance clearance = request.getRoundId() == 0 ? null : voter.createClearance();
     if (clearance != null) {
       status.setClearedRoundId(request.getRoundId()).setClearance(clearance);
@@ -74,37 +71,35 @@ public final class Attester {
   }
 
   private List<Attestation> createAttestations(List<Long> requestedElapsedMillis) {
+    long nowNanos = context.readNanos();
     List<Attestation> attestations = new ArrayList<>();
-    if (replica.getReloadReason() == null) {
+    if (monitor.mayAttest(nowNanos) && replica.getReloadReason() == null) {
       for (long elapsedMillis : requestedElapsedMillis) {
         Attestation attestation = replica.createAttestation(elapsedMillis);
         if (attestation != null) {
-          attestations.add(markIfInGrace(attestation));
+          attestations.add(attestation);
         }
       }
     }
     return attestations;
   }
 
-  /** A server speaks only for itself. The leader's grace period applies to all attestations. */
+  /** A server speaks only for itself. A leader that may not attest yet expires nothing. */
   private List<Attestation> collectAttestations(Leadership leadership) {
     List<Attestation> attestations =
         createAttestations(leadership.getController().getRequestedElapsedMillis());
+    if (!monitor.mayAttest(context.readNanos())) {
+      return attestations;
+    }
     for (PeerTable.Peer peer : peers.getPeers()) {
       if (peer.status != null) {
         for (Attestation attestation : peer.status.getAttestationsList()) {
           if (attestation.getServerId() == peer.id) {
-            attestations.add(markIfInGrace(attestation));
+            attestations.add(attestation);
           }
         }
       }
     }
     return attestations;
-  }
-
-  private Attestation markIfInGrace(Attestation attestation) {
-    return monitor.mayAttest(context.readNanos())
-        ? attestation
-        : attestation.toBuilder().setDuringGrace(true).build();
   }
 }

@@ -12,21 +12,15 @@ import static dev.tiller.simulator.model.AvailabilityModel.Field.*;
  * @param interval the time between renewals
  * @param latency the round trip of a request, which is charged before the request is handled
  * @param stallTimeout how long the log must have stalled before a voter promises
- * @param maxStall the longest stall, or {@link #UNBOUNDED}
- * @param promise the duration of a promise, or 0 without promises
- * @param startLease the lease until the start is confirmed
- * @param headroom how much of {@code startLease} a start needs
+ * @param promise the duration of a promise
  */
 record AvailabilityModel(
     Design design,
     int interval,
     int latency,
     int stallTimeout,
-    int maxStall,
     int promise,
     int lease,
-    int startLease,
-    int headroom,
     int maxLease)
     implements StateSearch.Model<AvailabilityModel.Field> {
 
@@ -35,9 +29,7 @@ record AvailabilityModel(
     /** The rejected design of {@link ChainModel}. */
     CHAINS,
     /** A request that gets neither a grant nor promises at its arrival is dropped. */
-    NO_RETRY,
-    /** The worker sends no request when it starts the task. */
-    NO_REQUEST_AT_START
+    NO_RETRY
   }
 
   enum Field {
@@ -45,7 +37,6 @@ record AvailabilityModel(
     RENEWAL_TIMER,
     GRANT_AGE,
     PHASE,
-    REPORT_AGE,
 
     /** The age plus one of each unanswered request, newest first, or 0. */
     REQUESTS,
@@ -54,16 +45,12 @@ record AvailabilityModel(
     PROMISED_TICKS
   }
 
-  static final int UNBOUNDED = -1;
   private static final int VOTER_COUNT = 3;
   private static final int REQUEST_COUNT = 3;
 
-  // Values of PHASE.
-  private static final int WAITING = 0;
-  private static final int UNCONFIRMED = 1;
-  private static final int CONFIRMED = 2;
-  private static final int STOPPED_AT_MAX_LEASE = 3;
-  private static final int STOPPED_EARLY = 4;
+  // Values of PHASE, which is 0 while the task runs.
+  private static final int STOPPED_AT_MAX_LEASE = 1;
+  private static final int STOPPED_EARLY = 2;
 
   @Override
   public ModelState<Field> createInitialState() {
@@ -81,17 +68,11 @@ record AvailabilityModel(
       search.addStep("stay stopped", state);
       return;
     }
-    if (state.get(PHASE) == WAITING && startLease - state.get(GRANT_AGE) >= headroom) {
-      ModelState<Field> next = state.copyState().set(PHASE, UNCONFIRMED);
-      search.addStep("start", design == Design.NO_REQUEST_AT_START ? next : sendRequest(next));
-    }
     search.addStep("progress", handleRequests(advanceTime(state).set(STALL_TICKS, 0), 0));
-    if (maxStall == UNBOUNDED || state.get(STALL_TICKS) < maxStall) {
-      for (int silentVoter = 0; silentVoter < VOTER_COUNT; silentVoter++) {
-        ModelState<Field> next = advanceTime(state);
-        next.incrementField(STALL_TICKS, 1, Math.max(maxStall, stallTimeout + 1));
-        search.addStep("stall without", silentVoter, handleRequests(next, silentVoter));
-      }
+    for (int silentVoter = 0; silentVoter < VOTER_COUNT; silentVoter++) {
+      ModelState<Field> next = advanceTime(state);
+      next.incrementField(STALL_TICKS, 1, stallTimeout + 1);
+      search.addStep("stall without", silentVoter, handleRequests(next, silentVoter));
     }
   }
 
@@ -106,22 +87,18 @@ record AvailabilityModel(
         next.set(REQUESTS, index, Math.min(maxLease, next.get(REQUESTS, index)) + 1);
       }
     }
-    if (next.get(PHASE) == UNCONFIRMED) {
-      next.incrementField(REPORT_AGE, 1, latency);
-    }
     int coveringCount = 0;
     for (int voter = 0; voter < VOTER_COUNT; voter++) {
       coveringCount += isCovered(next, voter) ? 1 : 0;
     }
-    if (next.get(PHASE) != WAITING && 2 * coveringCount < VOTER_COUNT) {
+    if (2 * coveringCount < VOTER_COUNT) {
       next.set(PHASE, next.get(GRANT_AGE) < maxLease ? STOPPED_EARLY : STOPPED_AT_MAX_LEASE);
     }
     return next.get(RENEWAL_TIMER) == interval ? sendRequest(next.set(RENEWAL_TIMER, 0)) : next;
   }
 
   private boolean isCovered(ModelState<Field> state, int voter) {
-    return state.get(GRANT_AGE) < (state.get(PHASE) == CONFIRMED ? lease : startLease)
-        || state.get(PROMISED_TICKS, voter) > 0;
+    return state.get(GRANT_AGE) < lease || state.get(PROMISED_TICKS, voter) > 0;
   }
 
   private static ModelState<Field> sendRequest(ModelState<Field> next) {
@@ -133,10 +110,7 @@ record AvailabilityModel(
 
   private ModelState<Field> handleRequests(ModelState<Field> next, int silentVoter) {
     boolean hasProgress = next.get(STALL_TICKS) == 0;
-    boolean isPromising = promise > 0 && next.get(STALL_TICKS) > stallTimeout;
-    if (hasProgress && next.get(PHASE) == UNCONFIRMED && next.get(REPORT_AGE) == latency) {
-      next.set(PHASE, CONFIRMED);
-    }
+    boolean isPromising = next.get(STALL_TICKS) > stallTimeout;
     for (int index = 0; index < REQUEST_COUNT; index++) {
       int age = next.get(REQUESTS, index) - 1;
       if (age >= latency && (hasProgress || isPromising || design == Design.NO_RETRY)) {

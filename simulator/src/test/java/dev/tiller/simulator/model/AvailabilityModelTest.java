@@ -1,6 +1,5 @@
 package dev.tiller.simulator.model;
 
-import static dev.tiller.simulator.model.AvailabilityModel.UNBOUNDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.simulator.model.AvailabilityModel.Design;
@@ -27,7 +26,7 @@ class AvailabilityModelTest {
 
   @Test
   void taskRunsUntilMaxLeaseWhileAnyMajorityAnswers() {
-    Result result = checkPromises(Design.FINAL, getMinLease(), getMinLease(), getMinHeadroom());
+    Result result = checkPromises(Design.FINAL, getMinLease(), getMinLease());
     assertThat(result.counterexample()).isEmpty();
     assertThat(result.stepNames()).contains("stay stopped");
   }
@@ -35,74 +34,26 @@ class AvailabilityModelTest {
   @Test
   void shorterLeaseOrPromiseStopsTheTask() {
     int lease = getMinLease();
-    assertThat(checkPromises(Design.FINAL, lease - 1, lease, getMinHeadroom()).counterexample())
-        .isNotEmpty();
-    assertThat(checkPromises(Design.FINAL, lease, lease - 1, getMinHeadroom()).counterexample())
-        .isNotEmpty();
-  }
-
-  @Test
-  void startWithLessHeadroomStopsTheTask() {
-    assertThat(
-            checkPromises(Design.FINAL, getMinLease(), getMinLease(), getMinHeadroom() - 1)
-                .counterexample())
-        .isNotEmpty();
+    assertThat(checkPromises(Design.FINAL, lease - 1, lease).counterexample()).isNotEmpty();
+    assertThat(checkPromises(Design.FINAL, lease, lease - 1).counterexample()).isNotEmpty();
   }
 
   @Test
   void eachOtherDesignStopsTheTask() {
     for (Design design : Design.values()) {
-      Result result = checkPromises(design, getMinLease(), getMinLease(), getMinHeadroom());
+      Result result = checkPromises(design, getMinLease(), getMinLease());
       assertThat(result.counterexample().isEmpty())
           .as("%s", design)
           .isEqualTo(design == Design.FINAL);
     }
   }
 
-  @Test
-  void withoutPromisesAStallStopsAnUnconfirmedTaskOnceItUsesUpTheHeadroom() {
-    int headroom = latency + 3;
-    assertThat(checkStall(2, headroom, interval + headroom).counterexample()).isEmpty();
-    assertThat(checkStall(3, headroom, interval + headroom).counterexample()).isNotEmpty();
-    assertThat(checkStall(3, headroom + 1, interval + headroom).counterexample()).isEmpty();
-  }
-
-  private int getMinHeadroom() {
-    return latency + stallTimeout + 1;
-  }
-
   private int getMinLease() {
-    return interval + getMinHeadroom();
+    return interval + latency + stallTimeout + 1;
   }
 
-  /** The start lease is the shortest that lets a task start one round trip after a renewal. */
-  private Result checkPromises(Design design, int promise, int lease, int headroom) {
+  private Result checkPromises(Design design, int promise, int lease) {
     return StateSearch.checkModel(
-        new AvailabilityModel(
-            design,
-            interval,
-            latency,
-            stallTimeout,
-            UNBOUNDED,
-            promise,
-            lease,
-            getMinHeadroom() + latency,
-            headroom,
-            MAX_LEASE));
-  }
-
-  private Result checkStall(int maxStall, int headroom, int startLease) {
-    return StateSearch.checkModel(
-        new AvailabilityModel(
-            Design.FINAL,
-            interval,
-            latency,
-            stallTimeout,
-            maxStall,
-            0,
-            MAX_LEASE - 1,
-            startLease,
-            headroom,
-            MAX_LEASE));
+        new AvailabilityModel(design, interval, latency, stallTimeout, promise, lease, MAX_LEASE));
   }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
  * @param nextVoters the voters after it
  * @param leases the lease of each task of the worker
  * @param promise the duration of a promise, or 0 without promises
- * @param startLease the lease of a task until its start is confirmed, or 0 without start deadlines
+ * @param isDeferred whether a task's lease begins with the first renewal after its placement
  * @param maxLease how long after its last grant a task may run on promises
  * @param drift the ticks that the worker's clock may omit, which is also the servers' margin
  * @param fastClocks the servers whose clocks may run at any rate
@@ -21,7 +21,7 @@ import java.util.Map;
  * @param extraPromises how many promises the worker needs beyond a majority
  * @param renewals how many renewals can be in flight
  * @param requests how many requests for promises can be in flight
- * @param isOldWorker whether the worker ignores start deadlines
+ * @param isOldWorker whether the worker ignores deferred leases
  */
 record LeaseBounds(
     int voters,
@@ -29,7 +29,7 @@ record LeaseBounds(
     Transition transition,
     List<Integer> leases,
     int promise,
-    int startLease,
+    boolean isDeferred,
     int maxLease,
     int nextMaxLease,
     int drift,
@@ -46,7 +46,7 @@ record LeaseBounds(
     NONE,
     /** A committed change of the voters or of {@code max_lease}. */
     CHANGE,
-    /** A forced recovery or a restore, which can lose the record of any task or start. */
+    /** A forced recovery or a restore, which can lose the record of any task or renewal. */
     RECOVERY,
     /** The step from feature level 3 to 4. */
     UPGRADE
@@ -68,7 +68,7 @@ record LeaseBounds(
                 .map(Integer::valueOf)
                 .toList(),
             removeNumber(settings, "promise", 0),
-            removeNumber(settings, "startLease", 0),
+            Boolean.parseBoolean(removeText(settings, "deferred", "false")),
             maxLease,
             removeNumber(settings, "nextMaxLease", maxLease),
             removeNumber(settings, "drift", 0),

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * One worker's leases, with promises (journal/lease-promises.md), start deadlines
- * (journal/start-deadline.md), both or neither. The invariant is that no task runs while its slot
+ * One worker's leases, with promises (journal/lease-promises.md), deferred leases
+ * (journal/deferred-leases.md), both or neither. The invariant is that no task runs while its slot
  * may be refilled.
  *
  * <p>Every step but the kill at a deadline is optional, which covers pauses and the delay or loss
@@ -27,13 +27,15 @@ import java.util.Set;
  */
 final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
   enum Field {
-    // The replicated state. RECORD and START_RECORD have a value for each task.
+    // The replicated state. RECORD has a value for each task.
     RENEWAL_AGE,
     GENERATION,
     TRANSITION_AGE,
     HAS_FORMER_VOTERS,
     RECORD,
-    START_RECORD,
+
+    /** For each task, whether it is placed, and whether a renewal has followed that. */
+    LEASE_RECORD,
 
     /** For each server, the age of the first entry after its last promise or start. */
     FLOOR_AGE,
@@ -50,11 +52,15 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     OMITTED_TICKS,
     PHASE,
 
+    /** A bit for each task whose placement precedes the renewal of the last honored grant. */
+    GRANT_LEASED_TASKS,
+
     // For each renewal in flight.
     MESSAGE_STAGE,
     MESSAGE_AGE,
     MESSAGE_GENERATION,
     MESSAGE_ABSENT_TASKS,
+    MESSAGE_LEASED_TASKS,
 
     /** For each request for promises, the ticks until its promises end, or 0 if there is none. */
     REQUEST_TICKS,
@@ -68,14 +74,13 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
   private static final int FORGOTTEN = 1;
   private static final int REPLACEABLE = 2;
 
-  // Values of START_RECORD.
-  private static final int UNRECORDED = 0;
-  private static final int RECORDED = 1;
-  private static final int RECORDED_IN_LOST_HISTORY = 2;
+  // Values of LEASE_RECORD. Without deferred leases, a task stays UNPLACED and starts at any time.
+  private static final int UNPLACED = 0;
+  private static final int DEFERRED = 1;
+  private static final int BEGUN = 2;
 
   // Values of PROOF.
-  private static final int START_LEASE_EXPIRED = 1;
-  private static final int LEASE_EXPIRED = 2;
+  private static final int LEASE_EXPIRED = 1;
 
   // Values of CLEARANCE.
   private static final int FLOOR_ATTESTED = 1;
@@ -83,11 +88,9 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
 
   // Values of PHASE. OVERDUE occurs only without NEVER_EXTEND_PAST_DEADLINE.
   private static final int WAITING = 0;
-  private static final int UNCONFIRMED = 1;
-  private static final int CONFIRMED = 2;
-  private static final int OVERDUE = 3;
-  private static final int ENDED = 4;
-  private static final int WAITING_CONFIRMED = 5;
+  private static final int RUNNING = 1;
+  private static final int OVERDUE = 2;
+  private static final int ENDED = 3;
 
   // Values of MESSAGE_STAGE.
   private static final int SENT = 1;
@@ -189,10 +192,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
       setRequestTicks(next, request, Math.max(0, next.get(REQUEST_TICKS, request) - 1));
     }
     for (int task = 0; task < taskCount; task++) {
-      int lease =
-          rules.contains(ENFORCE_START_DEADLINE_IN_SUPERVISOR)
-              ? getWorkerLease(next, task)
-              : bounds.leases().get(task);
+      int lease = bounds.leases().get(task);
       if (isRunning(next, task) && next.get(GRANT_AGE) >= lease && next.get(PROMISED_TICKS) == 0) {
         next.set(PHASE, task, rules.contains(NEVER_EXTEND_PAST_DEADLINE) ? ENDED : OVERDUE);
       }
@@ -205,13 +205,19 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     search.addStep(
         "renew", message, removeMessage(state, message).set(MESSAGE_STAGE, message, SENT));
     if (state.get(MESSAGE_STAGE, message) == SENT) {
+      ModelState<Field> next = state.copyState().set(RENEWAL_AGE, 0);
       int absentTasks = 0;
+      int leasedTasks = 0;
       for (int task = 0; task < taskCount; task++) {
         absentTasks |= state.get(RECORD, task) == ASSIGNED ? 0 : 1 << task;
+        if (state.get(LEASE_RECORD, task) != UNPLACED) {
+          leasedTasks |= 1 << task;
+          next.set(LEASE_RECORD, task, BEGUN);
+        }
       }
-      ModelState<Field> next = state.copyState().set(RENEWAL_AGE, 0);
       next.set(MESSAGE_STAGE, message, COMMITTED)
           .set(MESSAGE_GENERATION, message, state.get(GENERATION))
+          .set(MESSAGE_LEASED_TASKS, message, leasedTasks)
           .set(MESSAGE_ABSENT_TASKS, message, absentTasks);
       search.addStep(
           "commit renewal",
@@ -232,6 +238,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
   private ModelState<Field> honorGrant(ModelState<Field> state, int message, int generation) {
     ModelState<Field> next =
         removeMessage(state, message).set(GRANT_AGE, state.get(MESSAGE_AGE, message));
+    next.set(GRANT_LEASED_TASKS, state.get(MESSAGE_LEASED_TASKS, message));
     if (rules.contains(TAKE_VOTERS_FROM_EACH_GRANT)) {
       next.set(GRANT_GENERATION, generation);
     }
@@ -250,6 +257,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
         .set(MESSAGE_STAGE, message, 0)
         .set(MESSAGE_AGE, message, 0)
         .set(MESSAGE_GENERATION, message, 0)
+        .set(MESSAGE_LEASED_TASKS, message, 0)
         .set(MESSAGE_ABSENT_TASKS, message, 0);
   }
 
@@ -257,33 +265,29 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
    * A launch can arrive at any time, so a waiting task also stands for one that is assigned later.
    */
   private void addTaskSteps(ModelState<Field> state, int task, StateSearch<Field> search) {
+    if (bounds.isDeferred()
+        && state.get(LEASE_RECORD, task) == UNPLACED
+        && state.get(GENERATION) == 0) {
+      search.addStep("place", task, state.copyState().set(LEASE_RECORD, task, DEFERRED));
+    }
     int phase = state.get(PHASE, task);
-    int lease =
-        rules.contains(START_BEFORE_START_DEADLINE)
-            ? getWorkerLease(state, task)
-            : bounds.leases().get(task);
     boolean isPromised = state.get(PROMISED_TICKS) > 0;
     if (phase == WAITING
-        && (state.get(GRANT_AGE) < lease
+        && hasLeaseBegun(state, task)
+        && (state.get(GRANT_AGE) < bounds.leases().get(task)
             || (isPromised && !rules.contains(START_ONLY_UNDER_GRANT)))) {
-      int startedPhase = bounds.startLease() > 0 ? UNCONFIRMED : CONFIRMED;
-      search.addStep("start", task, state.copyState().set(PHASE, task, startedPhase));
-    } else if (phase == WAITING_CONFIRMED && state.get(GRANT_AGE) < bounds.leases().get(task)) {
-      search.addStep("start confirmed task", task, state.copyState().set(PHASE, task, CONFIRMED));
+      search.addStep("start", task, state.copyState().set(PHASE, task, RUNNING));
     } else if (phase == OVERDUE && isPromised) {
-      search.addStep("extend overdue task", task, state.copyState().set(PHASE, task, CONFIRMED));
+      search.addStep("extend overdue task", task, state.copyState().set(PHASE, task, RUNNING));
     }
-    // The agent may report a task that still waits.
-    if (phase == UNCONFIRMED || (phase == WAITING && bounds.startLease() > 0)) {
-      int confirmedPhase = phase == WAITING ? WAITING_CONFIRMED : CONFIRMED;
-      int startRecord = state.get(START_RECORD, task);
-      if (startRecord == UNRECORDED && state.get(RECORD, task) == ASSIGNED) {
-        search.addStep("commit start", task, state.copyState().set(START_RECORD, task, RECORDED));
-      }
-      if (startRecord != UNRECORDED || !rules.contains(CONFIRM_ONLY_COMMITTED_START)) {
-        search.addStep("confirm start", task, state.copyState().set(PHASE, task, confirmedPhase));
-      }
-    }
+  }
+
+  /** Returns the worker's opinion. */
+  private boolean hasLeaseBegun(ModelState<Field> state, int task) {
+    return !bounds.isDeferred()
+        || (bounds.isOldWorker() || !rules.contains(START_ONLY_UNDER_LATER_RENEWAL)
+            ? state.get(LEASE_RECORD, task) != UNPLACED
+            : (state.get(GRANT_LEASED_TASKS) >> task & 1) != 0);
   }
 
   /** A voter may promise at any time: when it does so affects only availability. */
@@ -396,24 +400,16 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
 
   private int findProof(ModelState<Field> state, int task) {
     int age = state.get(RENEWAL_AGE);
-    int margin = rules.contains(ADD_MARGIN_TO_START_LEASE) ? bounds.drift() : 0;
-    if (state.get(RECORD, task) != ASSIGNED) {
-      return 0;
-    } else if (isAttested(state, age, bounds.leases().get(task) + bounds.drift())) {
-      return LEASE_EXPIRED;
-    }
-    boolean hasStartDeadline =
-        bounds.startLease() > 0
-            && !(state.get(START_RECORD, task) == RECORDED
-                && rules.contains(REFILL_ONLY_UNRECORDED_START))
-            && !(bounds.isOldWorker() && rules.contains(REQUIRE_WORKER_CAPABILITY))
-            && !(isNewEpoch(state) && rules.contains(EXEMPT_TASKS_OF_EARLIER_EPOCH));
-    return hasStartDeadline && isAttested(state, age, bounds.startLease() + margin)
-        ? START_LEASE_EXPIRED
+    return state.get(RECORD, task) == ASSIGNED
+            && isAttested(state, age, bounds.leases().get(task) + bounds.drift())
+        ? LEASE_EXPIRED
         : 0;
   }
 
   private void addLossSteps(ModelState<Field> state, int task, StateSearch<Field> search) {
+    if (isRevocable(state, task)) {
+      search.addStep("commit refill", task, state.copyState().set(RECORD, task, REPLACEABLE));
+    }
     if (state.get(HAS_ROUND) == 0 || state.get(RECORD, task) != ASSIGNED) {
       return;
     }
@@ -421,13 +417,17 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
         rules.contains(CLEAR_AFTER_ATTESTATIONS) ? state.get(PROOF, task) : findProof(state, task);
     if (proof == LEASE_EXPIRED && isCleared(state)) {
       search.addStep("commit loss", task, state.copyState().set(RECORD, task, REPLACEABLE));
-    } else if (proof == START_LEASE_EXPIRED
-        && (isCleared(state) || !rules.contains(CLEAR_BEFORE_REFILL))
-        && !(state.get(START_RECORD, task) == RECORDED
-            && rules.contains(REFILL_ONLY_UNRECORDED_START)
-            && rules.contains(REJECT_REFILL_AFTER_REPORT))) {
-      search.addStep("commit refill", task, state.copyState().set(RECORD, task, REPLACEABLE));
     }
+  }
+
+  /** A refill needs neither attestations nor clearances. */
+  private boolean isRevocable(ModelState<Field> state, int task) {
+    int leaseRecord = state.get(LEASE_RECORD, task);
+    return state.get(RECORD, task) == ASSIGNED
+        && (leaseRecord == DEFERRED
+            || (leaseRecord == BEGUN && !rules.contains(REJECT_REFILL_AFTER_RENEWAL)))
+        && !(bounds.isOldWorker() && rules.contains(REQUIRE_WORKER_CAPABILITY))
+        && !(isNewEpoch(state) && rules.contains(EXEMPT_TASKS_OF_EARLIER_EPOCH));
   }
 
   private boolean isCleared(ModelState<Field> state) {
@@ -494,9 +494,8 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     if (next.get(RECORD, task) == ASSIGNED && bounds.leases().get(task) <= bounds.maxLease()) {
       addRecoveries(next.copyState().set(RECORD, task, FORGOTTEN), task + 1, search);
     }
-    if (next.get(START_RECORD, task) == RECORDED) {
-      addRecoveries(
-          next.copyState().set(START_RECORD, task, RECORDED_IN_LOST_HISTORY), task + 1, search);
+    if (next.get(LEASE_RECORD, task) == BEGUN) {
+      addRecoveries(next.copyState().set(LEASE_RECORD, task, DEFERRED), task + 1, search);
     }
   }
 
@@ -506,13 +505,6 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     return rules.contains(REQUIRE_ATTESTING_MAJORITY)
         ? isMajority(attesters, voters)
         : attesters != 0;
-  }
-
-  private int getWorkerLease(ModelState<Field> state, int task) {
-    int lease = bounds.leases().get(task);
-    return bounds.startLease() == 0 || bounds.isOldWorker() || state.get(PHASE, task) == CONFIRMED
-        ? lease
-        : Math.min(lease, bounds.startLease());
   }
 
   private int getPromiseExpiry() {
@@ -528,6 +520,6 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
   }
 
   private static boolean isRunning(ModelState<Field> state, int task) {
-    return state.get(PHASE, task) == UNCONFIRMED || state.get(PHASE, task) == CONFIRMED;
+    return state.get(PHASE, task) == RUNNING;
   }
 }

@@ -23,10 +23,9 @@ class LeaseModelTest {
   private static final String RECOVERY =
       "promise=2 leases=1 maxLease=2 nextMaxLease=1 nextVoters=1 transition=RECOVERY";
   private static final String UPGRADE = "promise=2 leases=1 maxLease=3 transition=UPGRADE";
-  private static final String START_DEADLINE = "startLease=1 leases=3 drift=1 renewals=2";
-  private static final String START_DEADLINE_ON_OLD_WORKER = "startLease=1 oldWorker=true";
-  private static final String START_DEADLINE_WITH_RECOVERY = "startLease=1 transition=RECOVERY";
-  private static final String BOTH = "promise=2 startLease=1";
+  private static final String DEFERRED = "deferred=true leases=3 drift=1 renewals=2";
+  private static final String DEFERRED_ON_OLD_WORKER = "deferred=true oldWorker=true";
+  private static final String DEFERRED_WITH_RECOVERY = "deferred=true transition=RECOVERY";
 
   /** Returns bounds that are safe with all rules, and unsafe without {@code rule}. */
   private static String getBounds(LeaseRule rule) {
@@ -54,16 +53,11 @@ class LeaseModelTest {
       case OFFER_PROMISES_FROM_LEVEL_4 -> UPGRADE;
       case APPLY_ASSIGNMENT_BEFORE_GRANT,
           REJECT_LOSS_AFTER_RENEWAL,
-          START_BEFORE_START_DEADLINE,
-          ENFORCE_START_DEADLINE_IN_SUPERVISOR,
-          CONFIRM_ONLY_COMMITTED_START,
-          REFILL_ONLY_UNRECORDED_START,
-          REJECT_REFILL_AFTER_REPORT,
-          ADD_MARGIN_TO_START_LEASE ->
-          START_DEADLINE;
-      case REQUIRE_WORKER_CAPABILITY -> START_DEADLINE_ON_OLD_WORKER;
-      case EXEMPT_TASKS_OF_EARLIER_EPOCH -> START_DEADLINE_WITH_RECOVERY;
-      case CLEAR_BEFORE_REFILL -> BOTH;
+          START_ONLY_UNDER_LATER_RENEWAL,
+          REJECT_REFILL_AFTER_RENEWAL ->
+          DEFERRED;
+      case REQUIRE_WORKER_CAPABILITY -> DEFERRED_ON_OLD_WORKER;
+      case EXEMPT_TASKS_OF_EARLIER_EPOCH -> DEFERRED_WITH_RECOVERY;
     };
   }
 
@@ -76,11 +70,12 @@ class LeaseModelTest {
   @ValueSource(
       strings = {
         "leases=1/3 drift=1 fastClocks=1 transition=RECOVERY",
+        "promise=2 deferred=true",
         "promise=2 leases=1/2 maxLease=3",
         "promise=2 leases=1 maxLease=3 voters=1 renewals=2 requests=2",
         "promise=2 leases=1 maxLease=2 nextVoters=11 transition=CHANGE",
-        "promise=2 startLease=1 maxLease=3 voters=1 nextVoters=10 transition=RECOVERY",
-        "startLease=1 leases=2/3 fastClocks=1"
+        "promise=2 deferred=true maxLease=3 voters=1 nextVoters=10 transition=RECOVERY",
+        "deferred=true leases=2/3 fastClocks=1"
       })
   void noTaskRunsWhileItsSlotMayBeRefilled(String bounds) {
     assertSafe(bounds, LeaseModel.checkBounds(bounds));
@@ -142,8 +137,8 @@ class LeaseModelTest {
     if (bounds.promise() > 0) {
       assertThat(result.stepNames()).contains("extend");
     }
-    if (bounds.startLease() > 0 && !bounds.isOldWorker()) {
-      assertThat(result.stepNames()).contains("confirm start", "commit refill");
+    if (bounds.isDeferred() && !bounds.isOldWorker()) {
+      assertThat(result.stepNames()).contains("commit refill");
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.tiller.simulator.model;
 
 /** The rules of {@link LeaseModel}. A mutation omits one of them. */
 enum LeaseRule {
-  // Rules that exist without promises and start deadlines.
+  // Rules that exist without promises and deferred leases.
   APPLY_ASSIGNMENT_BEFORE_GRANT,
   REJECT_LOSS_AFTER_RENEWAL,
   REQUIRE_ATTESTING_MAJORITY,
@@ -32,14 +32,9 @@ enum LeaseRule {
   RECORD_NO_LOSS_EARLY_IN_EPOCH,
   OFFER_PROMISES_FROM_LEVEL_4,
 
-  // The start deadline.
-  START_BEFORE_START_DEADLINE,
-  ENFORCE_START_DEADLINE_IN_SUPERVISOR,
-  CONFIRM_ONLY_COMMITTED_START,
-  REFILL_ONLY_UNRECORDED_START,
-  REJECT_REFILL_AFTER_REPORT,
-  ADD_MARGIN_TO_START_LEASE,
+  // Deferred leases.
+  START_ONLY_UNDER_LATER_RENEWAL,
+  REJECT_REFILL_AFTER_RENEWAL,
   REQUIRE_WORKER_CAPABILITY,
-  EXEMPT_TASKS_OF_EARLIER_EPOCH,
-  CLEAR_BEFORE_REFILL
+  EXEMPT_TASKS_OF_EARLIER_EPOCH
 }

@@ -15,7 +15,6 @@ import dev.tiller.protocol.wire.Leave;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.Renew;
-import dev.tiller.protocol.wire.ReportsApplied;
 import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskReports;
@@ -38,11 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class Agent {
   private static final Logger logger = LoggerFactory.getLogger(Agent.class);
   private static final long MAX_RENEWAL_INTERVAL_NANOS = SECONDS.toNanos(2);
-  private static final long START_RENEWAL_INTERVAL_NANOS = MILLISECONDS.toNanos(750);
-
-  /** The longest interval with its jitter, and the time for which a gateway collects renewals. */
-  private static final long MAX_TIMELY_LEASE_AGE_NANOS = MILLISECONDS.toNanos(2_350);
-
   private static final int MIN_RENEWALS_PER_LEASE = 5;
   private static final int MAX_GRANT_TIMEOUT_FACTOR = 3;
   private static final int MIN_WAITS_PER_HEADROOM = 4;
@@ -62,7 +56,6 @@ public final class Agent {
   private final AssignmentReceiver assignments;
   private final RenewalLog renewals;
   private final TaskTable tasks;
-  private final StartLeaseTiming startTiming;
   private final PromiseRequester promises;
   private final InputTable inputs;
   private final VolumeTable volumes;
@@ -77,12 +70,14 @@ public final class Agent {
   /** On the raw clock. Until the first grant, the start of this agent; no task starts under it. */
   private long leaseStartNanos;
 
+  /** Of the last honored grant. */
+  private long renewalSequence;
+
   private @Nullable Timer renewalTimer;
   private long scheduledIntervalNanos;
   private @Nullable Timer grantTimer;
   private long timedRequestId;
   private String lastRefusal = "";
-  private boolean isStartCheckScheduled;
 
   /** Runs once between two grants, if a task waits for the second. */
   private @Nullable Timer probeTimer;
@@ -118,8 +113,7 @@ public final class Agent {
     this.leaseStartNanos = loop.readRawNanos();
     this.inputs = new InputTable(driver);
     this.volumes = new VolumeTable(volumeStore, this::handleVolumeChange);
-    this.startTiming = new StartLeaseTiming(loop, !driver.needsWarmUp());
-    this.tasks = new TaskTable(driver, inputs, volumes, startTiming);
+    this.tasks = new TaskTable(driver, inputs, volumes);
     this.links =
         new GatewayLinks(config, historyStore, loop, random, connector, new LinkListener());
     this.promises = new PromiseRequester(loop, driver, links, tasks);
@@ -237,10 +231,6 @@ public final class Agent {
       reconcileTasks();
       return;
     }
-    if (hasJoined()) {
-      startTiming.recordGrant(
-          loop.readRawNanos() - renewals.getSentNanos(requestId), getLeaseAgeNanos());
-    }
     // Tasks that the assignment omits are killed before the extension can cover them.
     if (unconfirmedAssignment != null) {
       applyAssignment(unconfirmedAssignment, 0);
@@ -248,9 +238,9 @@ public final class Agent {
       links.updateStandbys();
     }
     leaseStartNanos = renewals.getSentNanos(requestId);
+    renewalSequence = renewals.getRenewalSequence(requestId);
     driver.extendLeases(leaseStartNanos, renewals.getTerms(requestId));
     promises.recordGrant(leaseStartNanos, renewals.getTerms(requestId));
-
     tasks.queueReportsSentBefore(requestId);
     if (exiting) {
       sendReports();
@@ -282,12 +272,11 @@ public final class Agent {
       return;
     }
     reconciling = true;
-    boolean needsGrant = tasks.startWaitingTasks(getLeaseAgeNanos());
+    boolean needsGrant = tasks.startWaitingTasks(getLeaseAgeNanos(), renewalSequence);
     reconciling = false;
     sendReports();
     fetcher.updateTimer();
     promises.updateTimer();
-    scheduleStartCheck();
     // Only a grant's position is known to be no older than the files that the tasks have.
     InputRequest.Builder request = hasJoined() ? inputs.pollRequest() : null;
     if (request != null) {
@@ -297,29 +286,10 @@ public final class Agent {
       probeTimer = loop.scheduleAction(hedger.getTimeoutNanos(), links::probeStandbys);
     }
     if ((needsGrant && !renewals.isAwaitingGrant())
+        || (tasks.hasDeferredLease() && !renewals.isAwaitingUrgentGrant())
         || getRenewalIntervalNanos() < scheduledIntervalNanos) {
       sendRenewal();
     }
-  }
-
-  private void scheduleStartCheck() {
-    if (!isStartCheckScheduled && tasks.hasUnconfirmedTasks()) {
-      isStartCheckScheduled = true;
-      loop.scheduleAction(StartLeaseTiming.OVERDUE_NANOS / 2, this::checkStarts);
-    }
-  }
-
-  /** The ordinary renewal interval leaves a start lease no time for a late grant. */
-  private void checkStarts() {
-    isStartCheckScheduled = false;
-    long sinceRenewalNanos =
-        loop.readRawNanos() - renewals.getSentNanos(renewals.getLastRequestId());
-    if (!closed
-        && tasks.reportOverdueStarts()
-        && sinceRenewalNanos >= START_RENEWAL_INTERVAL_NANOS) {
-      sendRenewal();
-    }
-    reconcileTasks();
   }
 
   private void announceExit() {
@@ -360,11 +330,6 @@ public final class Agent {
     TaskReports.Builder reports;
     while ((reports = tasks.pollReports(renewals.getLastRequestId())) != null) {
       hedger.sendReports(reports.setPosition(history.getPosition()));
-      // A start may wait for this report, and the primary has left a renewal unanswered.
-      if (reports.getUnconfirmedTaskIdsCount() > 0
-          && getLeaseAgeNanos() > MAX_TIMELY_LEASE_AGE_NANOS) {
-        hedger.hedgeAllRequests();
-      }
     }
   }
 
@@ -374,13 +339,14 @@ public final class Agent {
     if (links.getPrimaryServerId() == 0) {
       return;
     }
-    long requestId = renewals.recordRequest(loop.readRawNanos());
+    long requestId = renewals.recordRequest(loop.readRawNanos(), tasks.hasDeferredLease());
     links.sendRenewal(
         Renew.newBuilder()
             .setRequestId(requestId)
             .setAssignmentVersion(assignments.getVersion())
             .setPosition(history.getPosition())
             .setNeedsFullAssignment(assignments.needsFullAssignment())
+            .setUrgent(tasks.hasDeferredLease())
             .setRequestsLaunches(hasJoined()));
     scheduleRenewal(0);
     if (grantTimer == null) {
@@ -520,7 +486,10 @@ public final class Agent {
         case LAUNCHES -> assignments.recordLaunches(link, message.getLaunches());
         case GRANT -> recordGrant(link, message.getGrant());
         case PROMISED -> promises.recordPromises(link, message.getPromised());
-        case REPORTS_APPLIED -> recordReportsApplied(link, message.getReportsApplied());
+        case REPORTS_APPLIED -> {
+          earlierResults.recordReportsApplied(message.getReportsApplied().getRequestId());
+          hedger.recordReportsApplied(link, message.getReportsApplied().getRequestId());
+        }
         case REFUSAL -> recordRefusal(message.getRefusal());
         case TASK_INPUTS -> recordInputs(link, message.getTaskInputs());
         case VOLUME_MANIFESTS -> volumes.writeManifests(message.getVolumeManifests());
@@ -550,19 +519,6 @@ public final class Agent {
     @Override
     public long limitWaitNanos(long waitNanos, long floorNanos) {
       return Agent.this.limitWaitNanos(waitNanos, floorNanos);
-    }
-
-    private void recordReportsApplied(GatewayLink link, ReportsApplied applied) {
-      reconciling = true;
-      for (int index = 0; index < applied.getConfirmedTaskIdsCount(); index++) {
-        tasks.confirmTask(applied.getConfirmedTaskIds(index));
-      }
-      reconciling = false;
-      earlierResults.recordReportsApplied(applied.getRequestId());
-      hedger.recordReportsApplied(link, applied.getRequestId());
-      if (applied.getConfirmedTaskIdsCount() > 0) {
-        reconcileTasks();
-      }
     }
 
     private void recordInputs(GatewayLink link, TaskInputs received) {

@@ -136,7 +136,7 @@ final class PromiseRequester {
   }
 
   private boolean canExtendLeases() {
-    return getFirstRequestAgeNanos() != Long.MAX_VALUE
+    return tasks.getShortestLeaseNanos() < MILLISECONDS.toNanos(terms.getLimitMs())
         && getLimitEndNanos() - loop.readRawNanos() > 0
         && driver.acceptsPromises();
   }
@@ -145,12 +145,12 @@ final class PromiseRequester {
     return leaseStartNanos + MILLISECONDS.toNanos(terms.getLimitMs());
   }
 
-  private long getFirstRequestAgeNanos() {
-    return tasks.getPromiseAgeNanos(MILLISECONDS.toNanos(terms.getLimitMs()));
-  }
-
+  /**
+   * Each promise postpones all losses, so the first request waits for 1.5 renewal intervals or
+   * more.
+   */
   private long getDueNanos() {
-    long firstNanos = leaseStartNanos + getFirstRequestAgeNanos();
+    long firstNanos = leaseStartNanos + tasks.getShortestLeaseNanos() * 3 / 10;
     return firstNanos + Math.max(0, requestedNanos + REQUEST_INTERVAL_NANOS - firstNanos);
   }
 }

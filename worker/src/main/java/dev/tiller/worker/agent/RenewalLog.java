@@ -13,7 +13,9 @@ final class RenewalLog {
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] grantedVersions = new long[CAPACITY];
   private final PromiseTerms[] grantedTerms = new PromiseTerms[CAPACITY];
+  private final long[] grantedSequences = new long[CAPACITY];
   private long lastRequestId;
+  private long lastUrgentRequestId;
   private long lastHonoredRequestId;
   private PromiseTerms lastTerms = PromiseTerms.getDefaultInstance();
 
@@ -28,8 +30,9 @@ final class RenewalLog {
   }
 
   /** Returns the id of the new request. */
-  long recordRequest(long nowNanos) {
+  long recordRequest(long nowNanos, boolean isUrgent) {
     int index = toIndex(++lastRequestId);
+    lastUrgentRequestId = isUrgent ? lastRequestId : lastUrgentRequestId;
     sentNanos[index] = nowNanos;
     grantedVersions[index] = NOT_GRANTED;
     return lastRequestId;
@@ -39,6 +42,7 @@ final class RenewalLog {
     long requestId = grant.getRequestId();
     if (requestId <= lastRequestId && requestId > lastRequestId - CAPACITY) {
       grantedVersions[toIndex(requestId)] = grant.getAssignmentVersion();
+      grantedSequences[toIndex(requestId)] = grant.getRenewalSequence();
       // The terms rarely change, so one copy serves all requests.
       lastTerms = lastTerms.equals(grant.getPromiseTerms()) ? lastTerms : grant.getPromiseTerms();
       grantedTerms[toIndex(requestId)] = lastTerms;
@@ -69,6 +73,15 @@ final class RenewalLog {
   /** {@code requestId} must have been granted. */
   PromiseTerms getTerms(long requestId) {
     return grantedTerms[toIndex(requestId)];
+  }
+
+  /** Returns the {@code renewal_sequence} of the grant of {@code requestId}. */
+  long getRenewalSequence(long requestId) {
+    return grantedSequences[toIndex(requestId)];
+  }
+
+  boolean isAwaitingUrgentGrant() {
+    return lastHonoredRequestId < lastUrgentRequestId;
   }
 
   long getLastRequestId() {

@@ -126,16 +126,6 @@ final class RequestHedger {
     }
   }
 
-  /** Sends the unanswered requests to the standbys without waiting for their timeout. */
-  void hedgeAllRequests() {
-    Request request;
-    while ((request = requests.poll()) != null) {
-      if (!isAnswered(request.message())) {
-        hedgeRequest(request.message());
-      }
-    }
-  }
-
   private void hedgeLateRequests() {
     Request request;
     while ((request = requests.peek()) != null) {

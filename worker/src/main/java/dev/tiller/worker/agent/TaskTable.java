@@ -77,11 +77,6 @@ final class TaskTable {
     /** The last renewal before the report was sent. */
     long precedingRequestId;
 
-    /** When the driver got the task, and whether it has yet to report on it. */
-    long startNanos;
-
-    boolean awaitsDriver;
-
     TrackedTask(long id) {
       this.id = id;
     }
@@ -91,20 +86,11 @@ final class TaskTable {
       this.slotHash = launch.getJobName().hashCode() * 31 + launch.getSlotIndex();
     }
 
-    boolean isUnconfirmed() {
-      return launch.getStartLeaseMs() != 0 && phase != Phase.ENDED;
-    }
-
-    long getStartLeaseNanos() {
-      return MILLISECONDS.toNanos(launch.getStartLeaseMs());
-    }
-
     boolean hasUnrecordedReport() {
       if (report == null) {
         return false;
-      } else if (report.getCompleted() || isUnconfirmed()) {
-        // No assignment confirms a completion or a start, so the report is repeated at each
-        // renewal.
+      } else if (report.getCompleted()) {
+        // No assignment confirms a completion, so it is repeated at each renewal until the exit.
         return listing != Listing.ABSENT;
       }
       return switch (listing) {
@@ -149,21 +135,16 @@ final class TaskTable {
   private final List<TrackedTask> waitingTasks = new ArrayList<>();
   private final List<TrackedTask> reportQueue = new ArrayList<>();
   private int shortestLeaseMs = Integer.MAX_VALUE;
+  private boolean hasDeferredLease;
 
-  /** The tasks that the driver runs under their start lease. */
-  private final Set<TrackedTask> unconfirmedTasks = new LinkedHashSet<>();
-
-  private final StartLeaseTiming startTiming;
-
-  TaskTable(Driver driver, InputTable inputs, VolumeTable volumes, StartLeaseTiming startTiming) {
-    this.startTiming = startTiming;
+  TaskTable(Driver driver, InputTable inputs, VolumeTable volumes) {
     this.volumes = volumes;
     this.inputs = inputs;
     this.driver = driver;
   }
 
   void adoptTask(RetainedTask retained) {
-    markStarted(addTask(retained.launch().getTaskId(), retained.launch()));
+    addTask(retained.launch().getTaskId(), retained.launch()).phase = Phase.STARTED;
     inputs.addTask(retained.launch(), true);
     recordReport(retained.report());
   }
@@ -255,9 +236,11 @@ final class TaskTable {
   /**
    * Starts each waiting task whose slot is free and whose lease suffices.
    *
-   * @return whether a task waits for a newer grant
+   * @param renewalSequence that of the last honored grant
+   * @return whether a task waits because too little of its lease is left
    */
-  boolean startWaitingTasks(long leaseAgeNanos) {
+  boolean startWaitingTasks(long leaseAgeNanos, long renewalSequence) {
+    hasDeferredLease = false;
     boolean needsGrant = false;
     int retainedCount = 0;
     for (int index = 0; index < waitingTasks.size(); index++) {
@@ -269,25 +252,18 @@ final class TaskTable {
       boolean leaseSuffices =
           leaseNanos - leaseAgeNanos >= Math.min(leaseNanos / 2, SUFFICIENT_LEASE_NANOS);
       needsGrant |= !leaseSuffices;
-      // Withheld launches show that the connection has a backlog.
-      boolean startLeaseSuffices =
-          !task.isUnconfirmed()
-              || (withheldIds.isEmpty()
-                  && startTiming.mayStartUnconfirmed(
-                      leaseAgeNanos, task.getStartLeaseNanos(), unconfirmedTasks.size() + 1));
-      if (!startLeaseSuffices) {
-        // A confirmation is faster than a grant, which waits for other renewals.
-        reportAcceptance(task);
-      }
+      long leaseAfterSequence = task.launch.getLeaseAfterSequence();
+      boolean hasLease = leaseAfterSequence == 0 || renewalSequence > leaseAfterSequence;
+      hasDeferredLease |= !hasLease;
       TaskInputs taskInputs = inputs.findInputs(task.id);
       if (taskInputs != null && !taskInputs.getError().isEmpty()) {
         endUnstartedTask(task, StopReason.START_FAILED, taskInputs.getError());
       } else if (taskInputs != null
+          && hasLease
           && leaseSuffices
-          && startLeaseSuffices
           && !hasLivePredecessor(task)
           && isVolumeReady(task)) {
-        markStarted(task);
+        task.phase = Phase.STARTED;
         String error = inputs.startTask(task.launch, taskInputs);
         if (error != null) {
           endUnstartedTask(task, StopReason.START_FAILED, error);
@@ -303,77 +279,9 @@ final class TaskTable {
     return needsGrant;
   }
 
-  private void markStarted(TrackedTask task) {
-    task.startNanos = startTiming.readNanos();
-    task.awaitsDriver = true;
-    task.phase = Phase.STARTED;
-    if (task.isUnconfirmed()) {
-      unconfirmedTasks.add(task);
-    }
-  }
-
-  /** Ends the task's start lease. */
-  void confirmTask(long taskId) {
-    TrackedTask task = tasksById.get(taskId);
-    if (task != null && task.isUnconfirmed()) {
-      task.launch = task.launch.toBuilder().clearStartLeaseMs().build();
-      if (unconfirmedTasks.remove(task)) {
-        driver.confirmTask(taskId);
-      }
-    }
-  }
-
-  boolean hasUnconfirmedTasks() {
-    return !unconfirmedTasks.isEmpty();
-  }
-
-  /**
-   * Reports each overdue task that the driver has not, so that a slow setup does not run under the
-   * start lease. Returns whether any task is overdue.
-   */
-  boolean reportOverdueStarts() {
-    boolean hasOverdueTask = false;
-    for (TrackedTask task : unconfirmedTasks) {
-      long waitNanos = startTiming.readNanos() - task.startNanos;
-      if (waitNanos >= StartLeaseTiming.OVERDUE_NANOS) {
-        hasOverdueTask = true;
-        startTiming.recordLatency(waitNanos);
-        reportAcceptance(task);
-      }
-    }
-    return hasOverdueTask;
-  }
-
-  private void reportAcceptance(TrackedTask task) {
-    if (task.report == null
-        && (task.phase == Phase.STARTED || inputs.tryReserveLaunch(task.launch))) {
-      recordReport(createWaitingReport(task, ""));
-    }
-  }
-
-  private static TaskReport createWaitingReport(TrackedTask task, String detail) {
-    return TaskReport.newBuilder()
-        .setTaskId(task.id)
-        .setPreparing(true)
-        .setDetail(detail)
-        .setReportNumber(Driver.WAITING_REPORT_NUMBER)
-        .build();
-  }
-
-  /**
-   * Returns the grant's age from which a task needs promises, or Long.MAX_VALUE if none could use
-   * them.
-   */
-  long getPromiseAgeNanos(long limitNanos) {
-    // Each promise postpones all losses, so this is at least 1.5 renewal intervals.
-    long ageNanos =
-        getShortestLeaseNanos() < limitNanos ? getShortestLeaseNanos() * 3 / 10 : Long.MAX_VALUE;
-    if (unconfirmedTasks.isEmpty()) {
-      return ageNanos;
-    }
-    long startLeaseNanos = unconfirmedTasks.iterator().next().getStartLeaseNanos();
-    return Math.min(
-        ageNanos, StartLeaseTiming.getPromiseAgeNanos(startLeaseNanos, unconfirmedTasks.size()));
+  /** Returns whether the last {@link #startWaitingTasks} left a task whose lease has not begun. */
+  boolean hasDeferredLease() {
+    return hasDeferredLease;
   }
 
   /** A gateway holds back later launches until the worker has reported on the earlier ones. */
@@ -388,7 +296,13 @@ final class TaskTable {
       if (unreportedBytes > MAX_UNREPORTED_LAUNCH_BYTES
           && hasLivePredecessor(task)
           && inputs.tryReserveLaunch(task.launch)) {
-        recordReport(createWaitingReport(task, "waiting for the exit of the slot's previous task"));
+        recordReport(
+            TaskReport.newBuilder()
+                .setTaskId(task.id)
+                .setPreparing(true)
+                .setDetail("waiting for the exit of the slot's previous task")
+                .setReportNumber(Driver.WAITING_REPORT_NUMBER)
+                .build());
       }
     }
   }
@@ -399,15 +313,9 @@ final class TaskTable {
     if (task == null) {
       return;
     }
-    if (task.awaitsDriver
-        && !(report.getPreparing() && report.getReportNumber() == Driver.WAITING_REPORT_NUMBER)) {
-      task.awaitsDriver = false;
-      startTiming.recordStart(task.startNanos);
-    }
     task.report = report;
     if (report.getStopReason() != StopReason.NONE) {
       task.phase = Phase.ENDED;
-      unconfirmedTasks.remove(task);
       withheldIds.remove(task.id);
       inputs.removeTask(task.id);
       if (task.listing == Listing.ABSENT) {
@@ -441,9 +349,6 @@ final class TaskTable {
       task.precedingRequestId = lastRequestId;
       if (!task.superseded) {
         builder.addReports(requireNonNull(task.report));
-        if (task.isUnconfirmed()) {
-          builder.addUnconfirmedTaskIds(task.id);
-        }
       } else if (task.phase == Phase.ENDED) {
         builder.addReportsBuilder().setTaskId(task.id).setStopReason(StopReason.WORKER_STOPPED);
       }

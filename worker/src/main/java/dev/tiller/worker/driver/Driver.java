@@ -71,14 +71,6 @@ public interface Driver {
    */
   void rejectTask(TaskLaunch launch, TaskReport report);
 
-  /** Returns whether the first start loads code, which can take seconds on a busy machine. */
-  default boolean needsWarmUp() {
-    return false;
-  }
-
-  /** Replaces the task's start lease with its own lease, unless the start lease has ended. */
-  void confirmTask(long taskId);
-
   /** Sends the stop signal, and SIGKILL after the task's stop timeout. */
   void stopTask(long taskId, StopReason reason);
 

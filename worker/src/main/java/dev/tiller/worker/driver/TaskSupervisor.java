@@ -32,6 +32,15 @@ import org.jspecify.annotations.Nullable;
  * are set early and set again as the deadline approaches.
  */
 public final class TaskSupervisor implements Driver {
+  /** SIGKILL precedes the deadline by at least this much, so the watchdog is a last resort. */
+  private static final long MIN_KILL_MARGIN_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Each dying task competes for CPU with the thread that has yet to kill the others. */
+  private static final long KILL_MARGIN_PER_TASK_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final long MAX_KILL_MARGIN_NANOS = MILLISECONDS.toNanos(1500);
+  private static final int KILL_MARGIN_LEASE_DIVISOR = 5;
+
   /** The stop signal precedes SIGKILL by at most this fraction of the lease. */
   private static final int STOP_SIGNAL_LEASE_DIVISOR = 10;
 
@@ -164,14 +173,6 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
-  public void confirmTask(long taskId) {
-    SupervisedTask task = tasks.get(taskId);
-    if (task != null) {
-      task.endStartLease();
-    }
-  }
-
-  @Override
   public void stopTask(long taskId, StopReason reason) {
     SupervisedTask task = tasks.get(taskId);
     if (task != null) {
@@ -228,12 +229,6 @@ public final class TaskSupervisor implements Driver {
     tasks.values().forEach(task -> task.killProcess(StopReason.WORKER_STOPPED));
   }
 
-  private void countLiveTask(int leaseMs, int change) {
-    if (liveTaskCountByLeaseMs.addTo(leaseMs, change) + change == 0) {
-      liveTaskCountByLeaseMs.remove(leaseMs);
-    }
-  }
-
   private void updateWatchdog() {
     if (liveTaskCountByLeaseMs.isEmpty()) {
       runtime.disarmWatchdog();
@@ -267,7 +262,9 @@ public final class TaskSupervisor implements Driver {
    * endNanos}.
    */
   private long computeKillNanos(long endNanos, long leaseNanos) {
-    return endNanos - KillMargins.computeNanos(leaseNanos, tasks.size());
+    long marginNanos =
+        Math.min(KILL_MARGIN_PER_TASK_NANOS * tasks.size(), leaseNanos / KILL_MARGIN_LEASE_DIVISOR);
+    return endNanos - Math.clamp(marginNanos, MIN_KILL_MARGIN_NANOS, MAX_KILL_MARGIN_NANOS);
   }
 
   private void enforceLeases() {
@@ -358,17 +355,6 @@ public final class TaskSupervisor implements Driver {
         healthMonitor = new HealthMonitor(loop, launch, process, this, isRestart);
       }
       publishReport(TaskReport.newBuilder().setHealthy(healthy));
-    }
-
-    void endStartLease() {
-      killIfOverdue();
-      int startLeaseMs = getLeaseMs();
-      launch = launch.toBuilder().clearStartLeaseMs().build();
-      if (live) {
-        countLiveTask(getLeaseMs(), 1);
-        countLiveTask(startLeaseMs, -1);
-        updateWatchdog();
-      }
     }
 
     void killIfOverdue() {
@@ -535,7 +521,12 @@ public final class TaskSupervisor implements Driver {
         return;
       }
       this.live = live;
-      countLiveTask(getLeaseMs(), live ? 1 : -1);
+      int leaseMs = launch.getTemplate().getLeaseMs();
+      int change = live ? 1 : -1;
+      int previousCount = liveTaskCountByLeaseMs.addTo(leaseMs, change);
+      if (previousCount + change == 0) {
+        liveTaskCountByLeaseMs.remove(leaseMs);
+      }
       updateWatchdog();
     }
 
@@ -550,16 +541,8 @@ public final class TaskSupervisor implements Driver {
       }
     }
 
-    private boolean isUnconfirmed() {
-      return launch.getStartLeaseMs() != 0;
-    }
-
-    private int getLeaseMs() {
-      return isUnconfirmed() ? launch.getStartLeaseMs() : launch.getTemplate().getLeaseMs();
-    }
-
     private long getLeaseNanos() {
-      return MILLISECONDS.toNanos(getLeaseMs());
+      return MILLISECONDS.toNanos(launch.getTemplate().getLeaseMs());
     }
 
     private long getStopTimeoutNanos() {
@@ -568,14 +551,8 @@ public final class TaskSupervisor implements Driver {
 
     private long getKillNanos() {
       return getLaterNanos(
-          getGrantedKillNanos(), computeKillNanos(promisedUntilNanos, PROMISE_NANOS));
-    }
-
-    private long getGrantedKillNanos() {
-      int dyingCount = isUnconfirmed() ? liveTaskCountByLeaseMs.get(getLeaseMs()) : tasks.size();
-      return leaseStartNanos
-          + getLeaseNanos()
-          - KillMargins.computeNanos(getLeaseNanos(), dyingCount);
+          computeKillNanos(leaseStartNanos + getLeaseNanos(), getLeaseNanos()),
+          computeKillNanos(promisedUntilNanos, PROMISE_NANOS));
     }
 
     private long getStopSignalNanos() {
@@ -583,11 +560,8 @@ public final class TaskSupervisor implements Driver {
           getGrantedStopSignalNanos(), computeStopSignalNanos(promisedUntilNanos, PROMISE_NANOS));
     }
 
-    /** A start lease is too short for a stop signal ahead of SIGKILL. */
     private long getGrantedStopSignalNanos() {
-      return isUnconfirmed()
-          ? getGrantedKillNanos()
-          : computeStopSignalNanos(leaseStartNanos + getLeaseNanos(), getLeaseNanos());
+      return computeStopSignalNanos(leaseStartNanos + getLeaseNanos(), getLeaseNanos());
     }
 
     private long computeStopSignalNanos(long endNanos, long leaseNanos) {

@@ -344,16 +344,6 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   @Override
-  public boolean needsWarmUp() {
-    return true;
-  }
-
-  @Override
-  public void confirmTask(long taskId) {
-    sendRequest(SupervisorRequest.newBuilder().setConfirmTaskId(taskId));
-  }
-
-  @Override
   public void stopTask(long taskId, StopReason reason) {
     sendRequest(
         SupervisorRequest.newBuilder()

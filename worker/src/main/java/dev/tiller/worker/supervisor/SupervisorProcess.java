@@ -218,7 +218,6 @@ public final class SupervisorProcess implements TaskRuntime {
       case ATTACH -> attachAgent(channel, request.getAttach());
       case EXTEND_LEASES_RAW_NANOS -> extendLeases(request);
       case PROMISED_UNTIL_RAW_NANOS -> tasks.extendOnPromises(request.getPromisedUntilRawNanos());
-      case CONFIRM_TASK_ID -> tasks.confirmTask(request.getConfirmTaskId());
       case START_TASK -> {
         if (request.hasRejection()) {
           tasks.rejectTask(request.getStartTask(), request.getRejection());

@@ -44,6 +44,7 @@ final class ProbeResults {
         && sequence >= worker.worker().getStatusSequence()
         && tryChargeMark(result.getServerId())) {
       writeMark(worker, true);
+      proposed.requestLeaseCheck(worker.id());
     }
   }
 

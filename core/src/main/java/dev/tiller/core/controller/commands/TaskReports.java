@@ -213,10 +213,7 @@ public final class TaskReports {
           && !Slots.isStarted(task)
           && report.getReportNumber() > task.getReportNumber()) {
         Task.Builder preparing =
-            task.toBuilder()
-                .clearStartLeaseMs()
-                .setActivity(detail)
-                .setReportNumber(report.getReportNumber());
+            task.toBuilder().setActivity(detail).setReportNumber(report.getReportNumber());
         changes.slots.put(slot.getIndex(), slot.toBuilder().setTask(preparing).build());
       }
     } else if (task.getId() == slot.getTask().getId()
@@ -227,7 +224,7 @@ public final class TaskReports {
       }
       Task.Builder started =
           task.toBuilder()
-              .clearStartLeaseMs()
+              .clearLeaseAfterSequence()
               .clearActivity()
               .setHealthy(report.getHealthy())
               .setCheckFailureValue(report.getCheckFailureValue())
@@ -298,19 +295,11 @@ public final class TaskReports {
       } else {
         changes.write.addPutSlots(slot);
       }
-      if (isOnlyAccepted(slot.getTask())) {
-        changes.write.addUnreportedSlotIndexes(slot.getIndex());
-      }
     }
     if (needsPass) {
       queue.markDirty(job.name(), lane);
     }
     return changes.write;
-  }
-
-  /** Such a report only ends the task's start lease, which users do not see. */
-  private static boolean isOnlyAccepted(Task task) {
-    return task.getReportNumber() > 0 && !Slots.isStarted(task) && task.getActivity().isEmpty();
   }
 
   /** No decision depends on a task's start, or on the exit of a predecessor that has no delay. */

@@ -58,8 +58,8 @@ final class Invariants {
       } else if (newTask.getWorkerId() != oldTask.getWorkerId()
           || newTask.getIncarnation() != oldTask.getIncarnation()
           || newTask.getLeaseMs() != oldTask.getLeaseMs()
-          || (newTask.getStartLeaseMs() != 0
-              && newTask.getStartLeaseMs() != oldTask.getStartLeaseMs())
+          || (newTask.getLeaseAfterSequence() != 0
+              && newTask.getLeaseAfterSequence() != oldTask.getLeaseAfterSequence())
           || (Slots.isStopping(oldTask) && !Slots.isStopping(newTask))) {
         throw new InvariantViolationException(
             "taskId=%d changes its worker or lease, or its stop is revoked", oldTask.getId());
@@ -79,11 +79,13 @@ final class Invariants {
       throw new InvariantViolationException(
           "taskId=%d is removed, but neither reported stopped nor recorded lost", task.getId());
     }
-    if (reason == StopReason.LOST) {
-      boolean isUnconfirmed = Slots.isUnconfirmed(task, state.getClusterInfo());
-      int leaseMillis = isUnconfirmed ? task.getStartLeaseMs() : task.getLeaseMs();
+    if (reason == StopReason.LOST && !state.isAwaitingLease(task)) {
       checkExpiry(
-          state, transaction, task.getWorkerId(), state.getRenewalSequence(task), leaseMillis);
+          state,
+          transaction,
+          task.getWorkerId(),
+          state.getRenewalSequence(task),
+          task.getLeaseMs());
       checkClearance(state, transaction, task);
     }
   }

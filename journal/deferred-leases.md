@@ -1,0 +1,54 @@
+# Deferred leases
+
+They replace the [start lease](start-deadline.md), which was off by default because it stopped healthy tasks (N1080).
+
+## Problem
+
+A task that is placed on a worker that has just been lost waits for a whole lease, because nothing proves that it has not started ([N704](bug-N704-silent-worker-gets-tasks.md)).
+We wanted one mode that refills such a slot within seconds and never stops a healthy task.
+
+## No design closes the window
+
+The servers may refill a slot until some moment, and the worker may start the task from some moment. A message that can be lost lies between the two.
+If the worker's moment comes first, it must stop the task when that message is late: that is the start lease, and a worker cannot tell a slow cluster from a cut link.
+If the servers' moment comes first, a loss in between leaves a task that has not started and cannot be replaced (N1060). So a design that stops nothing can only shorten that window, from the 0.5 s that probes take
+to about one commit. For its user, such a task is like one that started a few milliseconds before the loss: it runs again after its lease.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The start lease, counted from the launch | 3 s of headroom instead of 1 s. It still stops tasks after a longer stall. Not built |
+| Freeze an unconfirmed task instead of killing it | A frozen service is down too, and keeps its connections and locks. Not built |
+| Gateways testify that they have not sent the launch | The lost site's gateways cannot testify. Not built |
+| The planner pings its workers first | A server has connections to only three fifths of them, and the leader places tasks without a planner too. Not built |
+| Every start waits until a report of its acceptance has committed | A slot write for each start on every server. Behind a faulty primary it needs the report on three connections, which [triples the reports](redundant-paths.md#reports-and-requests) |
+| Every start waits for the grant of a renewal that follows its placement | The same proof for a few bytes, and one renewal serves all of a worker's launches. Not yet measured |
+| **The same, but only on a worker that has not renewed in the leader's term** | Chosen |
+
+## Design
+
+A task's lease normally runs from its worker's last renewal, which precedes the task. A *deferred* lease begins with the first renewal after the placement.
+
+1. The leader stores the placement's sequence in `Task.lease_after_sequence`, if the worker has the capability `promises` and has not renewed in this term.
+2. A grant names the sequence of the worker's last renewal. The agent starts the task only under a grant with a higher one, and asks for that with an urgent renewal, of which one is in flight at a time.
+3. Until such a renewal has applied, apply accepts the task's loss without attestations or clearances. The lease scan records it once the worker is unresponsive or not ready.
+4. A task of an earlier epoch is exempt, because the lost entries may have had that renewal.
+
+There is no clock, no new message and nothing in the supervisor. The last grant's assignment removes a refilled task, as it does a lost one.
+Gateways forward the renewals that they held during the election, which say nothing about the present. So a renewal counts for rule 1 only once no batch from before the term follows it.
+No lease is deferred for a task that could not move: beside a predecessor that has a lease, in a system job, or with a slot volume. Nor for `at_most_once`, where the loss would use up the attempt.
+
+## The model
+
+`LeaseModel` has four rules for this in place of nine, and each has a counterexample without it.
+
+## What the simulator found
+
+- **A lost slot returned to its worker.** An empty slot first tries the worker that it last had, and an unresponsive worker is still `ready`. Such a slot now asks the planner.
+- A plan can precede the mark of its worker. Such a task gets a deferred lease too, and the next scan visits the worker again. A slot that fits nowhere else is refilled once, and then waits on that worker.
+
+## What remains
+
+- A site that is lost without the leader: tasks that are placed in the next 0.5 s wait for their lease. Deferring after a follower's silence would shorten that to 160 ms, but not close it, and costs every follower fault a commit. Not built.
+- Changes that were in flight at the loss, and a task whose worker's last renewal commits just after its placement.
