@@ -53,6 +53,8 @@ for image; do
       ln -s /etc/image-users "$root/etc/passwd"
       options+=(--config.entrypoint= --config.cmd=pwd --config.workingdir=srv)
       ;;
+    links) ln -s "$directory" "$root/outside" && ln -s ../../../../../../../../../srv "$root/etc/up" ;;
+    shell-entrypoint) options+=(--config.entrypoint={sh,-c}) ;;
     groups) echo ssl:x:103:app >>"$root/etc/group" ;;
     declared-volumes) options+=(--config.volume={/data,/var/lib/db/,/../../outside,/etc,/tmp}) ;;
     missing-user) options+=(--config.user=missing) ;;
@@ -70,7 +72,24 @@ for image; do
       mkdir -p "$root"/{etc/nginx,var/lib/nginx,run}
       echo "user app app; daemon off; events {}
         http { access_log /dev/stdout; server { listen 80; return 200 $image; } }" >"$root/etc/nginx/nginx.conf"
-      options+=(--config.cmd=nginx)
+      cat >"$root/entrypoint.sh" <<'END'
+for script in /entrypoint.d/*.sh; do [ ! -x "$script" ] || "$script"; done
+exec "$@"
+END
+      options+=(--config.entrypoint={sh,-e,/entrypoint.sh} --config.cmd=nginx)
+      ;;
+    redis)
+      copy_programs "$root" "$(command -v redis-server)" "$(command -v setpriv)"
+      mkdir "$root/data"
+      cat >"$root/entrypoint.sh" <<'END'
+case $1 in -* | *.conf) set -- redis-server "$@" ;; esac
+if [ "$(id -u)" = 0 ]; then
+  find . ! -user app -exec chown app {} +
+  exec /usr/bin/setpriv --reuid app --regid app --clear-groups "$@"
+fi
+exec "$@"
+END
+      options+=(--config.entrypoint={sh,-e,/entrypoint.sh} --config.cmd=redis-server --config.workingdir=/data)
       ;;
     haproxy)
       copy_programs "$root" "$(command -v haproxy)"
@@ -85,10 +104,11 @@ for image; do
 chown app "$PGDATA"
 [ -s "$PGDATA/PG_VERSION" ] || su app -c 'echo "$POSTGRES_PASSWORD" >/tmp/password &&
   initdb --username=postgres --pwfile=/tmp/password --auth=scram-sha-256 --no-locale --no-sync &&
-  echo host all all all scram-sha-256 >>"$PGDATA/pg_hba.conf"'
-exec su app -c 'exec postgres -h 0.0.0.0 -k /tmp'
+  echo host all all all scram-sha-256 >>"$PGDATA/pg_hba.conf" &&
+  for file in /initdb.d/*.sql; do [ ! -f "$file" ] || postgres --single postgres <"$file"; done'
+exec su app -c 'exec "$@" -h 0.0.0.0 -k /tmp' -- sh "$@"
 END
-      options+=(--config.cmd={sh,-e,/start.sh} --config.env={PGDATA=/var/lib/postgresql/data,"PATH=/bin:$programs"})
+      options+=(--config.entrypoint={sh,-e,/start.sh} --config.cmd=postgres --config.env={PGDATA=/var/lib/postgresql/data,"PATH=/bin:$programs"})
       ;;
   esac
   chmod -R go+rX "$root"

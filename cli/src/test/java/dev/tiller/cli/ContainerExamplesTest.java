@@ -14,6 +14,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +45,13 @@ class ContainerExamplesTest {
   static void startCluster() throws Exception {
     assumeTrue(Linux.isRoot(), "the images switch users, which needs a root worker");
     assumeTrue(
-        Stream.of("bin/docker-registry", "bin/pasta", "sbin/nginx", "sbin/haproxy", "bin/psql")
+        Stream.of(
+                "bin/docker-registry",
+                "bin/pasta",
+                "sbin/nginx",
+                "sbin/haproxy",
+                "bin/psql",
+                "bin/redis-cli")
             .allMatch(name -> Files.exists(Path.of("/usr", name))),
         "the packages that .ci/run installs are missing");
     int port = FreePorts.findBasePort(300);
@@ -56,6 +64,7 @@ class ContainerExamplesTest {
                 "nginx",
                 "nginx-next",
                 "haproxy",
+                "redis",
                 "postgres")
             .redirectErrorStream(true)
             .start();
@@ -148,6 +157,95 @@ class ContainerExamplesTest {
   }
 
   @Test
+  void nginxReloadsATemplateAtAnAbsolutePath() throws Exception {
+    cli.runSuccessfully("secret", "put", "greeting", "first and longer");
+    runJob(
+        """
+        name: site
+        image: REPOSITORY/nginx:latest
+        args: [nginx, -c, /etc/nginx/site.conf]
+        env: {LISTEN: "0.0.0.0:${TILLER_PORT_HTTP}"}
+        resources: {ports: [http], cpu_limit: unlimited}
+        cap_drop: [all]
+        cap_add: [chown, setuid, setgid, kill]
+        health_check: {type: tcp}
+        update: {min_healthy: 0s}
+        files:
+          - path: /entrypoint.d/listen.sh
+            executable: true
+            content: echo "listen $LISTEN;" >/etc/nginx/listen.conf
+          - path: /etc/nginx/site.conf
+            on_change: SIGHUP
+            template: |
+              user app app; daemon off; events {}
+              http { access_log off; server { include listen.conf; return 200 "{{secrets.greeting}}"; } }
+        """);
+    int port = findPort("site", "http");
+    assertThat(fetchPage(port)).isEqualTo("first and longer");
+
+    cli.runSuccessfully("secret", "put", "greeting", "second");
+
+    waitUntil(() -> fetchPage(port).equals("second"));
+    cli.runSuccessfully("job", "delete", "site");
+  }
+
+  @Test
+  void redisTakesArgumentsFromAnEnvFileAndKeepsItsDataInASubPath() throws Exception {
+    cli.runSuccessfully("secret", "put", "cache-password", "a#b $c");
+    String job =
+        """
+        name: cache
+        image: REPOSITORY/redis:latest
+        args: [/data/redis.conf, --port, "${TILLER_PORT_REDIS}", --requirepass, "${PASSWORD}"]
+        resources: {ports: [redis], memory: 32MiB, memory_limit: 256MiB, cpu_limit: 1}
+        volumes: [{name: data, sub_path: redis/v1, path: /data}]
+        health_check: {type: tcp}
+        update: {min_healthy: 0s}
+        files:
+          - {path: /data/redis.conf, content: "appendonly yes\\nappendfsync always"}
+          - {path: cache.env, env: true, template: "PASSWORD={{secrets.cache-password}}"}
+        """;
+    runJob(job);
+    assertThat(runRedisCommand("set", "truck", "T-17")).isEqualTo("OK");
+    assertThat(runRedisCommand("setrange", "large", "64000000", "x")).isEqualTo("64000001");
+
+    runJob(job.replace("cpu_limit: 1", "cpu_limit: 2"));
+
+    waitUntil(() -> runRedisCommand("get", "truck").equals("T-17"));
+    cli.runSuccessfully("job", "delete", "cache");
+  }
+
+  @Test
+  void postgresTakesArgumentsAndAnInitialScript() throws Exception {
+    runJob(
+        """
+        name: orders
+        image: REPOSITORY/postgres:latest
+        args: [postgres, -c, max_connections=17]
+        env: {POSTGRES_PASSWORD: s3cret, PGPORT: "${TILLER_PORT_SQL}"}
+        resources: {ports: [sql], cpu_limit: 2}
+        volumes: [{name: data, sub_path: pg, path: /var/lib/postgresql/data}]
+        files: [{path: /initdb.d/1.sql, content: "create table orders as select 7 as id"}]
+        health_check: {type: command, command: [pg_isready, --host, 127.0.0.1], timeout: 10s}
+        update: {min_healthy: 0s}
+        """);
+
+    assertThat(runQuery("orders", "select id, current_setting('max_connections') from orders"))
+        .isEqualTo("7|17");
+    cli.runSuccessfully("job", "delete", "orders");
+  }
+
+  @Test
+  void jobWithARestrictedCapabilityWaitsForAWorkerThatAllowsIt() throws Exception {
+    String job =
+        "{name: tracer, image: '%snginx:latest', cap_add: [sys_ptrace]}".formatted(repository);
+    cli.runSuccessfully("job", "run", "--detach", cli.writeFile("tracer.yaml", job));
+
+    waitUntil(() ->
+        cli.runSuccessfully("job", "status", "tracer").contains("capability.cap_add.SYS_PTRACE"));
+  }
+
+  @Test
   void jobSaysWhatTheRegistryOrTheWorkersLack() throws Exception {
     Path unknown = cli.writeFile("unknown.yaml", "{name: a, image: '" + repository + "nginx:2'}");
     assertThat(cli.runCommand("job", "run", unknown).stderr())
@@ -170,8 +268,25 @@ class ContainerExamplesTest {
     return cli.readJson("job", "addresses", job).at("/0/ports/" + name).asInt();
   }
 
+  private static void runJob(String job) throws Exception {
+    cli.runSuccessfully(
+        "job", "run", cli.writeFile("job.yaml", job.replace("REPOSITORY/", repository)));
+  }
+
+  private static String runRedisCommand(String... arguments) throws Exception {
+    List<String> command =
+        new ArrayList<>(List.of("redis-cli", "--no-auth-warning", "-a", "a#b $c"));
+    Collections.addAll(command, "-p", "" + findPort("cache", "redis"));
+    Collections.addAll(command, arguments);
+    return Programs.runProgram(command);
+  }
+
   private static String runQuery(String query) throws Exception {
-    String url = "postgresql://postgres:s3cret@127.0.0.1:" + findPort("database", "sql");
+    return runQuery("database", query);
+  }
+
+  private static String runQuery(String job, String query) throws Exception {
+    String url = "postgresql://postgres:s3cret@127.0.0.1:" + findPort(job, "sql");
     return Programs.runProgram(List.of("psql", "-XAt", "--command", query, url));
   }
 

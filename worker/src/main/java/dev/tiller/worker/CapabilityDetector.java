@@ -47,8 +47,13 @@ final class CapabilityDetector {
           capabilities.add(Capabilities.USER + "." + name);
         }
         if (capabilities.contains(Capabilities.CONTAINERS) && !settings.getRootless()) {
-          capabilities.add(Capabilities.CONTAINER_USER + "." + name);
+          capabilities.add(Capabilities.CONTAINER_USER + "." + Capabilities.removeGroup(name));
         }
+      }
+    }
+    if (capabilities.contains(Capabilities.TASK_CONFIGURATION)) {
+      for (String name : settings.getAllowedCapabilitiesList()) {
+        capabilities.add(Capabilities.CAP_ADD + "." + name);
       }
     }
     return capabilities;

@@ -63,6 +63,7 @@ final class MachineDetector {
             .setUserId(ids.userId())
             .setGroupId(ids.groupId())
             .addAllAllowedUsers(allowedUsers)
+            .addAllAllowedCapabilities(config.isolation().allowedCapabilities())
             .setRootless(!root)
             .setRegistryNamespaces(
                 System.getenv().getOrDefault(RegistryCredentials.NAMESPACES_VARIABLE, ""))

@@ -65,13 +65,15 @@ public record WorkerConfig(
    * @param exposedPaths files and directories that tasks see although they are hidden by default
    * @param hostVolumes what jobs may mount, by name
    * @param allowedUsers the users that jobs may ask for, besides {@code taskUser}
+   * @param allowedCapabilities the Linux capabilities that containers may add to the defaults
    */
   public record Isolation(
       @Nullable String taskUser,
       List<Path> hiddenPaths,
       List<HostPath> exposedPaths,
       Map<String, HostVolume> hostVolumes,
-      List<String> allowedUsers) {}
+      List<String> allowedUsers,
+      List<String> allowedCapabilities) {}
 
   /** A file or directory of the worker's machine that tasks may use. */
   public record HostPath(Path path, boolean readOnly) {

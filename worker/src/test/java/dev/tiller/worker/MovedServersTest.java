@@ -54,7 +54,8 @@ class MovedServersTest {
               root,
               Map.of(),
               new WorkerConfig.Capacity(null, null, null, 20_000, 10_000),
-              new WorkerConfig.Isolation(null, List.of(), List.of(), Map.of(), List.of()),
+              new WorkerConfig.Isolation(
+                  null, List.of(), List.of(), Map.of(), List.of(), List.of()),
               true,
               true);
 

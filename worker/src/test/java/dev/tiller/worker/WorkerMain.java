@@ -50,7 +50,8 @@ public final class WorkerMain {
                         new HostVolume(
                             new HostPath(Path.of(arguments[0], "tasks/logs"), true),
                             List.of("default", "ops"))),
-                    Linux.isRoot() ? List.of("daemon", "app") : List.of()),
+                    Linux.isRoot() ? List.of("daemon", "app", "1234:daemon") : List.of(),
+                    List.of("SYS_PTRACE")),
                 true,
                 Boolean.parseBoolean(arguments[3])),
             /* resetsHistory= */ false);

@@ -7,6 +7,7 @@ import com.google.common.net.InetAddresses;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.client.jobfile.TextFiles;
+import dev.tiller.core.model.LinuxCapabilities;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
@@ -128,6 +129,14 @@ final class AgentOptions {
       description = "A value that a job's user may have, besides the task user. Repeatable.")
   List<String> allowedUsers = new ArrayList<>();
 
+  @Option(
+      names = "--allow-capability",
+      split = ",",
+      paramLabel = "CAPABILITY",
+      description =
+          "A Linux capability that a job's cap_add may have besides the defaults, such as SYS_PTRACE. Repeatable.")
+  List<String> allowedCapabilities = new ArrayList<>();
+
   @Option(names = "--no-standby", description = "Keep only one connection to the servers.")
   boolean noStandby;
 
@@ -174,9 +183,18 @@ final class AgentOptions {
             allHiddenPaths,
             exposedPaths.stream().map(WorkerConfig.HostPath::parse).toList(),
             volumes,
-            allowedUsers),
+            allowedUsers,
+            allowedCapabilities.stream().map(AgentOptions::parseCapability).toList()),
         !noStandby,
         stopTasksOnExit);
+  }
+
+  private static String parseCapability(String text) {
+    String name = LinuxCapabilities.findName(text);
+    if (name == null) {
+      throw new CommandException("--allow-capability=%s names no Linux capability".formatted(text));
+    }
+    return name;
   }
 
   private Map<String, WorkerConfig.HostVolume> parseHostVolumes() {

@@ -46,6 +46,9 @@ public record JobDefinition(
     @Nullable String image,
     @Nullable String registrySecret,
     @Nullable String user,
+    @Nullable List<String> args,
+    @Nullable List<String> capAdd,
+    @Nullable List<String> capDrop,
     @Nullable List<Artifact> artifacts,
     @Nullable List<Volume> volumes,
     @Nullable List<Command> init,
@@ -57,13 +60,27 @@ public record JobDefinition(
     return new JobDefinitionBuilder(name);
   }
 
-  /** What one task reserves: {@code cpu} such as "500m" or "2", {@code memory} such as "256MiB". */
+  /**
+   * What one task reserves: {@code cpu} such as "500m" or "2", {@code memory} such as "256MiB". It
+   * may use more, up to {@code cpuLimit}, which can be "unlimited", and {@code memoryLimit}.
+   */
   public record Resources(
       @Nullable String cpu,
       @Nullable String memory,
       @Nullable List<Port> ports,
       @Nullable Integer processes,
-      @Nullable String disk) {
+      @Nullable String disk,
+      @Nullable String cpuLimit,
+      @Nullable String memoryLimit) {
+    public Resources(
+        @Nullable String cpu,
+        @Nullable String memory,
+        @Nullable List<Port> ports,
+        @Nullable Integer processes,
+        @Nullable String disk) {
+      this(cpu, memory, ports, processes, disk, null, null);
+    }
+
     public Resources(@Nullable String cpu, @Nullable String memory, @Nullable List<String> ports) {
       this(cpu, memory, ports == null ? null : ports.stream().map(Port::of).toList(), null, null);
     }
@@ -102,20 +119,39 @@ public record JobDefinition(
 
   /**
    * A directory that appears at {@code path}, which may be relative to the task's directory. It is
-   * either each slot's own, with a {@code name}, or a {@code hostVolume} of the worker.
+   * either each slot's own, with a {@code name}, or a {@code hostVolume} of the worker. {@code
+   * subPath} selects one of its files or subdirectories.
    */
   public record Volume(
       @Nullable String name,
       @Nullable String hostVolume,
       @Nullable String path,
-      @Nullable Boolean readOnly) {}
+      @Nullable Boolean readOnly,
+      @Nullable String subPath) {
+    public Volume(
+        @Nullable String name,
+        @Nullable String hostVolume,
+        @Nullable String path,
+        @Nullable Boolean readOnly) {
+      this(name, hostVolume, path, readOnly, null);
+    }
+  }
 
   /** An init command or a sidecar. Without an {@code image}, it runs in the job's. */
   public record Command(
       @Nullable String name,
       @Nullable String image,
       @Nullable List<String> command,
-      @Nullable Map<String, String> env) {}
+      @Nullable Map<String, String> env,
+      @Nullable List<String> args) {
+    public Command(
+        @Nullable String name,
+        @Nullable String image,
+        @Nullable List<String> command,
+        @Nullable Map<String, String> env) {
+      this(name, image, command, env, null);
+    }
+  }
 
   /**
    * {@code operator} is "=", "!=", "regexp" (with value), "in" (with values) or "distinct_hosts".
@@ -150,14 +186,25 @@ public record JobDefinition(
 
   /**
    * A file that is written into the task's directory before the task starts. It has either {@code
-   * content}, or a {@code template} and optionally {@code onChange}.
+   * content}, or a {@code template} and optionally {@code onChange}. With {@code env}, its lines
+   * define variables.
    */
   public record InlineFile(
       @Nullable String path,
       @Nullable String content,
       @Nullable Boolean executable,
       @Nullable String template,
-      @Nullable String onChange) {
+      @Nullable String onChange,
+      @Nullable Boolean env) {
+    public InlineFile(
+        @Nullable String path,
+        @Nullable String content,
+        @Nullable Boolean executable,
+        @Nullable String template,
+        @Nullable String onChange) {
+      this(path, content, executable, template, onChange, null);
+    }
+
     public InlineFile(
         @Nullable String path, @Nullable String content, @Nullable Boolean executable) {
       this(path, content, executable, null, null);

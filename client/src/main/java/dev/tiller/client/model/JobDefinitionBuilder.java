@@ -51,6 +51,9 @@ public final class JobDefinitionBuilder {
   private @Nullable String image;
   private @Nullable String registrySecret;
   private @Nullable String user;
+  private @Nullable List<String> args;
+  private @Nullable List<String> capAdd;
+  private @Nullable List<String> capDrop;
   private @Nullable List<Artifact> artifacts;
   private @Nullable List<Volume> volumes;
   private @Nullable List<Command> init;
@@ -216,6 +219,21 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  public JobDefinitionBuilder args(@Nullable List<String> args) {
+    this.args = args;
+    return this;
+  }
+
+  public JobDefinitionBuilder capAdd(@Nullable List<String> capAdd) {
+    this.capAdd = capAdd;
+    return this;
+  }
+
+  public JobDefinitionBuilder capDrop(@Nullable List<String> capDrop) {
+    this.capDrop = capDrop;
+    return this;
+  }
+
   public JobDefinitionBuilder artifacts(@Nullable List<Artifact> artifacts) {
     this.artifacts = artifacts;
     return this;
@@ -268,6 +286,9 @@ public final class JobDefinitionBuilder {
         image,
         registrySecret,
         user,
+        args,
+        capAdd,
+        capDrop,
         artifacts,
         volumes,
         init,

@@ -29,6 +29,12 @@ public final class Capabilities {
   public static final String REGISTRY_SECRET = "registry_secret";
   public static final String SLOT_VOLUMES = "slot_volumes";
 
+  /**
+   * {@code args}, limits, {@code cap_add} and {@code cap_drop}, a user's group, files and artifacts
+   * at absolute paths, {@code sub_path}, env files, and references and dots in variables.
+   */
+  public static final String TASK_CONFIGURATION = "task_configuration";
+
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
   public static final String RAW_CLOCK = "raw_clock";
 
@@ -42,6 +48,7 @@ public final class Capabilities {
   public static final String HOST_VOLUME = "host_volume";
   public static final String USER = "user";
   public static final String CONTAINER_USER = "container_user";
+  public static final String CAP_ADD = "cap_add";
 
   /** What the code of this release understands. */
   public static final List<String> FEATURES =
@@ -59,6 +66,7 @@ public final class Capabilities {
           RAW_CLOCK,
           REGISTRY_SECRET,
           SLOT_VOLUMES,
+          TASK_CONFIGURATION,
           USER);
 
   private Capabilities() {}
@@ -95,12 +103,28 @@ public final class Capabilities {
       }
     }
     if (!task.getUser().isEmpty()) {
-      required.add((task.getImage().isEmpty() ? USER : CONTAINER_USER) + "." + task.getUser());
+      required.add(
+          task.getImage().isEmpty()
+              ? USER + "." + task.getUser()
+              : CONTAINER_USER + "." + removeGroup(task.getUser()));
+    }
+    if (ContainerFeatures.isUsedBy(task)) {
+      required.add(TASK_CONFIGURATION);
+      LinuxCapabilities.listRestricted(task).forEach(name -> required.add(CAP_ADD + "." + name));
     }
     for (VolumeMount volume : task.getVolumesList()) {
       required.add(volume.hasName() ? SLOT_VOLUMES : HOST_VOLUME + "." + volume.getHostVolume());
     }
     return required.stream().distinct().map(Capabilities::createConstraint).toList();
+  }
+
+  /** A container's groups are its own, so a worker allows only the USER of "USER:GROUP". */
+  public static String removeGroup(String user) {
+    return user.replaceFirst(":.*", "");
+  }
+
+  public static boolean isRequired(JobSpec spec, String capability) {
+    return spec.getPlacement().getConstraintsList().contains(createConstraint(capability));
   }
 
   public static Variable createAttribute(String capability) {

@@ -17,7 +17,34 @@ public final class TaskPaths {
   private static final CharMatcher CONTROL_CHARACTER =
       CharMatcher.ascii().and(CharMatcher.javaIsoControl());
 
+  private static final Set<String> RESERVED_DIRECTORIES =
+      Set.of("/dev", "/proc", "/sys", CONTAINER_TASK_DIRECTORY);
+
   private TaskPaths() {}
+
+  public static boolean isAbsolute(String path) {
+    return path.startsWith("/");
+  }
+
+  /** Returns whether a container may get a file or an artifact at the absolute {@code path}. */
+  public static boolean isValidContainerPath(String path) {
+    return isAbsolute(path)
+        && isValidRelativePath(path.substring(1))
+        && RESERVED_DIRECTORIES.stream().noneMatch(directory -> containsPath(directory, path));
+  }
+
+  /**
+   * Returns whether two mounts cannot both exist. Only a container's mounts can be nested, and
+   * nothing can lie inside a file.
+   */
+  public static boolean conflictsWithMount(
+      String path, boolean isFile, String otherPath, boolean isOtherFile, boolean hasImage) {
+    if (!hasImage || !isAbsolute(path) || path.equals(otherPath)) {
+      return arePathsNested(path, otherPath);
+    }
+    return (isFile && containsPath(path, otherPath))
+        || (isOtherFile && containsPath(otherPath, path));
+  }
 
   /** Returns whether {@code path} is normalized, and names something below its base directory. */
   public static boolean isValidRelativePath(String path) {

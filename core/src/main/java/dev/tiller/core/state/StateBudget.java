@@ -352,6 +352,8 @@ public final class StateBudget {
     long elementCount =
         task.getCommandCount()
             + 3L * (task.getEnvCount() + task.getFilesCount() + task.getSecretsCount())
+            + task.getCapAddCount()
+            + task.getCapDropCount()
             + spec.getTagsCount()
             + 3L * spec.getLabelsCount()
             + task.getResources().getPortNamesCount()

@@ -25,6 +25,7 @@ import dev.tiller.core.model.SecretVariable;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Variable;
+import dev.tiller.core.model.VariableReferences;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ public final class JobSpecFormatter {
     return job.type(type)
         .count(type == JobType.SYSTEM ? null : spec.getCount())
         .volumes(VolumeFields.formatVolumes(task))
-        .env(task.getEnvCount() == 0 ? null : formatVariables(task.getEnvList()))
+        .env(formatEnv(task.getEnvList()))
         .resources(ResourceFields.formatResources(task.getResources()))
         .priority(spec.getPriority())
         .datacenters(omitEmpty(spec.getPlacement().getDatacentersList()))
@@ -91,6 +92,13 @@ public final class JobSpecFormatter {
     return values;
   }
 
+  static @Nullable Map<String, String> formatEnv(List<Variable> variables) {
+    Map<String, String> values = new LinkedHashMap<>();
+    variables.forEach(
+        variable -> values.put(variable.getName(), VariableReferences.formatValue(variable)));
+    return values.isEmpty() ? null : values;
+  }
+
   /**
    * Lists the fields that differ, with their values in the specs that {@code filter} returns. If
    * {@code oldSpec} is null, that is every field.
@@ -129,10 +137,13 @@ public final class JobSpecFormatter {
   }
 
   private static JobDefinition.InlineFile formatFile(InlineFile file) {
-    return file.getTemplate()
-        ? new JobDefinition.InlineFile(
-            file.getPath(), null, file.getExecutable(), file.getContent(), file.getOnChange())
-        : new JobDefinition.InlineFile(file.getPath(), file.getContent(), file.getExecutable());
+    return new JobDefinition.InlineFile(
+        file.getPath(),
+        file.getTemplate() ? null : file.getContent(),
+        file.getExecutable(),
+        file.getTemplate() ? file.getContent() : null,
+        file.getTemplate() ? file.getOnChange() : null,
+        file.getEnv() ? true : null);
   }
 
   private static Map<String, String> formatSecrets(List<SecretVariable> secrets) {

@@ -64,11 +64,11 @@ public final class JobSpecParser {
             .setPriority(parseInteger("priority", job.priority(), 50, 0, 1000))
             .setTask(task)
             // Only a job with an image can lack a command.
-            .setUsesImageStopSignal(job.stopSignal() == null && task.getCommandCount() == 0)
+            .setUsesImageStopSignal(job.stopSignal() == null && job.command() == null)
             .setOverridesImageStopSignal(
                 job.stopSignal() != null
                     && task.getStopSignal().equals("SIGTERM")
-                    && task.getCommandCount() == 0)
+                    && job.command() == null)
             .setPlacement(PlacementParser.parsePlacement(job, task))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))
@@ -259,6 +259,9 @@ public final class JobSpecParser {
 
   private static List<String> parseParameterNames(String field, @Nullable List<String> names) {
     return Fields.parseSet(
-        field, names, TaskTemplateParser.MAX_VARIABLE_COUNT, TaskTemplateParser::parseVariableName);
+        field,
+        names,
+        TaskTemplateParser.MAX_VARIABLE_COUNT,
+        TaskTemplateParser::parseParameterName);
   }
 }

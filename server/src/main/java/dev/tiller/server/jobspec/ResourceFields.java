@@ -7,6 +7,7 @@ import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.Port;
 import dev.tiller.core.model.PortMapping;
+import dev.tiller.core.model.ResourceLimits;
 import dev.tiller.core.model.Resources;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 
 /** Parses and formats a job's {@code resources}. */
 final class ResourceFields {
   private static final Pattern PORT_NAME = Pattern.compile("[a-z][a-z0-9_]{0,31}");
+  private static final String UNLIMITED = "unlimited";
   private static final int MAX_PORT_COUNT = 16;
   private static final int MAX_PORT = 65_535;
   private static final int MAX_PROCESS_COUNT = 1 << 22;
@@ -44,6 +47,7 @@ final class ResourceFields {
             .setProcessCount(
                 Fields.parseInteger(
                     "resources.processes", resources.processes(), 0, 1, MAX_PROCESS_COUNT));
+    parseLimits(resources, builder);
     List<Port> ports =
         Fields.parseList("resources.ports", resources.ports(), MAX_PORT_COUNT, (_, port) -> port);
     if (!ports.isEmpty()) {
@@ -67,7 +71,41 @@ final class ResourceFields {
         Units.formatMemory(resources.getMemoryMib()),
         JobSpecFormatter.omitEmpty(ports),
         resources.getProcessCount() == 0 ? null : resources.getProcessCount(),
-        resources.getDiskMib() == 0 ? null : Units.formatMemory(resources.getDiskMib()));
+        resources.getDiskMib() == 0 ? null : Units.formatMemory(resources.getDiskMib()),
+        switch (resources.getCpuLimitMillis()) {
+          case 0 -> null;
+          case ResourceLimits.UNLIMITED_CPU -> UNLIMITED;
+          default -> Units.formatCpu(resources.getCpuLimitMillis());
+        },
+        resources.getMemoryLimitMib() == 0
+            ? null
+            : Units.formatMemory(resources.getMemoryLimitMib()));
+  }
+
+  private static void parseLimits(JobDefinition.Resources resources, Resources.Builder builder) {
+    if (UNLIMITED.equals(resources.cpuLimit())) {
+      builder.setCpuLimitMillis(ResourceLimits.UNLIMITED_CPU);
+    } else if (resources.cpuLimit() != null) {
+      int limit = Units.parseCpu("resources.cpu_limit", resources.cpuLimit());
+      builder.setCpuLimitMillis(checkLimit("cpu", limit, builder.getCpuMillis(), Units::formatCpu));
+    }
+    if (resources.memoryLimit() != null) {
+      int limit = Units.parseMemory("resources.memory_limit", resources.memoryLimit());
+      builder.setMemoryLimitMib(
+          checkLimit("memory", limit, builder.getMemoryMib(), Units::formatMemory));
+    }
+  }
+
+  /** Returns the stored form of {@code limit}, which is 0 for the default. */
+  private static int checkLimit(
+      String name, int limit, int reservation, IntFunction<String> formatter) {
+    if (limit < reservation) {
+      throw new InvalidFieldException(
+          "resources." + name + "_limit",
+          "must be at least resources.%s (%s), found %s"
+              .formatted(name, formatter.apply(reservation), formatter.apply(limit)));
+    }
+    return limit == reservation ? 0 : limit;
   }
 
   private static void addPorts(List<Port> ports, boolean hasImage, Resources.Builder builder) {

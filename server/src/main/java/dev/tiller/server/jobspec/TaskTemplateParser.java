@@ -14,6 +14,7 @@ import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.HealthCheckType;
 import dev.tiller.client.model.JobType;
+import dev.tiller.core.model.EnvFile;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Leases;
@@ -21,6 +22,7 @@ import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.TaskPaths;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
+import dev.tiller.core.model.VariableReferences;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +38,6 @@ public final class TaskTemplateParser {
   static final int MAX_VARIABLE_COUNT = 256;
 
   private static final int MAX_ARGUMENT_BYTES = 64 << 10;
-  private static final Pattern VARIABLE_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,127}");
   private static final Set<String> RESERVED_VARIABLES =
       Set.of("TILLER_JOB", "TILLER_SLOT", "TILLER_WORKER", "TILLER_FENCING_TOKEN");
   private static final Pattern HTTP_PATH =
@@ -50,7 +51,7 @@ public final class TaskTemplateParser {
     Resources resources = ResourceFields.parseResources(job);
     TaskTemplate.Builder task =
         TaskTemplate.newBuilder()
-            .addAllEnv(parseVariables("env", job.env()))
+            .addAllEnv(parseEnv("env", job.env()))
             .addAllSecrets(InputParser.parseSecrets(job))
             .setResources(resources)
             .setLeaseMs(
@@ -61,17 +62,27 @@ public final class TaskTemplateParser {
                         Leases.DEFAULT_LEASE_MILLIS,
                         Leases.MIN_LEASE_MILLIS,
                         Leases.MAX_LEASE_MILLIS))
-            .addAllFiles(parseFiles(job.files(), job.type() == JobType.BATCH))
+            .addAllFiles(parseFiles(job))
             .setStopSignal(parseStopSignal(job.stopSignal()))
             .setStopTimeoutMs(
                 (int) parseDuration("stop_timeout", job.stopTimeout(), 10 * SECOND, 0, HOUR))
             .setTimeoutMs(parseDuration("timeout", job.timeout(), 0, 0, 365 * DAY));
     RuntimeFields.parseFields(job, task);
     VolumeFields.parseVolumes(job, task);
+    MountFields.checkConflicts(task);
     if (job.healthCheck() != null) {
       task.setHealthCheck(parseHealthCheck(job.healthCheck(), resources.getPortNamesList()));
     }
     return task.build();
+  }
+
+  /** Like {@link #parseVariables}, for values that may refer to other variables. */
+  static List<Variable> parseEnv(String field, @Nullable Map<String, String> values) {
+    List<Variable> variables = parseVariables(field, values);
+    if (!variables.isEmpty()) {
+      variables.replaceAll(VariableReferences::parseVariable);
+    }
+    return variables;
   }
 
   /** Returns environment variables, sorted by name. */
@@ -93,7 +104,16 @@ public final class TaskTemplateParser {
     return variables;
   }
 
-  static String parseVariableName(String field, String name) {
+  /** A dispatch adds its variables after the job's placement has been derived from its fields. */
+  static String parseParameterName(String field, String name) {
+    return Fields.requireMatch(
+        field,
+        parseVariableName(field, name),
+        VariableReferences.SHELL_NAME,
+        "a variable name of letters, digits and '_' that starts with no digit");
+  }
+
+  private static String parseVariableName(String field, String name) {
     if (RESERVED_VARIABLES.contains(name)
         || name.startsWith("TILLER_PORT_")
         || name.startsWith("TILLER_HOST_PORT_")) {
@@ -102,21 +122,24 @@ public final class TaskTemplateParser {
     return Fields.requireMatch(
         field,
         name,
-        VARIABLE_NAME,
-        "a variable name of letters, digits and '_' that starts with no digit");
+        VariableReferences.NAME,
+        "a variable name of letters, digits, '_', '.' and '-' that starts with a letter or '_'");
   }
 
   static List<String> parseCommand(String field, @Nullable List<String> command) {
-    List<String> arguments =
-        Fields.parseList(
-            field,
-            Fields.requirePresent(field, command),
-            1024,
-            (path, argument) -> Fields.parseText(path, argument, MAX_ARGUMENT_BYTES));
+    List<String> arguments = parseArguments(field, Fields.requirePresent(field, command));
     if (arguments.isEmpty() || arguments.getFirst().isBlank()) {
       throw new InvalidFieldException(field, "must start with the program to run");
     }
     return arguments;
+  }
+
+  static List<String> parseArguments(String field, @Nullable List<String> arguments) {
+    return Fields.parseList(
+        field,
+        arguments,
+        1024,
+        (path, argument) -> Fields.parseText(path, argument, MAX_ARGUMENT_BYTES));
   }
 
   private static String parseStopSignal(@Nullable String text) {
@@ -131,10 +154,9 @@ public final class TaskTemplateParser {
     return signal;
   }
 
-  private static List<InlineFile> parseFiles(
-      @Nullable List<JobDefinition.InlineFile> definitions, boolean batch) {
+  private static List<InlineFile> parseFiles(JobDefinition job) {
     List<InlineFile> files =
-        Fields.parseList("files", definitions, 64, (field, file) -> parseFile(field, file, batch));
+        Fields.parseList("files", job.files(), 64, (field, file) -> parseFile(field, file, job));
     for (int index = 1; index < files.size(); index++) {
       for (InlineFile earlier : files.subList(0, index)) {
         if (TaskPaths.arePathsNested(files.get(index).getPath(), earlier.getPath())) {
@@ -161,9 +183,21 @@ public final class TaskTemplateParser {
     return path;
   }
 
-  private static InlineFile parseFile(String field, JobDefinition.InlineFile file, boolean batch) {
-    return InputParser.parseContent(field, file, batch)
-        .setPath(parseRelativePath(field + ".path", file.path()))
+  private static InlineFile parseFile(
+      String field, JobDefinition.InlineFile file, JobDefinition job) {
+    boolean isEnvFile = requireNonNullElse(file.env(), false);
+    if (isEnvFile && file.content() != null) {
+      try {
+        EnvFile.parseVariables(file.content())
+            .keySet()
+            .forEach(name -> parseVariableName(field + ".content", name));
+      } catch (IllegalArgumentException invalid) {
+        throw new InvalidFieldException(field + ".content", String.valueOf(invalid.getMessage()));
+      }
+    }
+    return InputParser.parseContent(field, file, job.type() == JobType.BATCH)
+        .setPath(MountFields.parsePath(field + ".path", file.path(), job.image() != null))
+        .setEnv(isEnvFile)
         .setExecutable(requireNonNullElse(file.executable(), false))
         .build();
   }

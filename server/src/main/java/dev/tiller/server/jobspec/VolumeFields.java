@@ -1,18 +1,17 @@
 package dev.tiller.server.jobspec;
 
+import static com.google.common.base.Strings.emptyToNull;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
-import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpecOrBuilder;
 import dev.tiller.core.model.TaskPaths;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.core.model.VolumeMounts;
 import dev.tiller.core.model.Volumes;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,30 +21,15 @@ final class VolumeFields {
 
   private VolumeFields() {}
 
-  /** {@code task} must already have its image and files. */
+  /** {@code task} must already have its image. */
   static void parseVolumes(JobDefinition job, TaskTemplate.Builder task) {
     List<VolumeMount> volumes =
         Fields.parseList("volumes", job.volumes(), MAX_VOLUME_COUNT, VolumeFields::parseVolume);
-    if (volumes.isEmpty()) {
-      return;
-    }
-    List<String> paths = new ArrayList<>();
-    task.getFilesList().stream().map(InlineFile::getPath).forEach(paths::add);
     for (VolumeMount volume : volumes) {
       String field = appendIndex("volumes", task.getVolumesCount()) + ".path";
       if (task.getImage().isEmpty() && VolumeMounts.isInSystemDirectory(volume)) {
         throw new InvalidFieldException(field, "is in a system directory, which requires an image");
       }
-      String path = VolumeMounts.normalizePath(task, volume);
-      for (String other : paths) {
-        if (TaskPaths.arePathsNested(path, other)) {
-          throw new InvalidFieldException(
-              field,
-              "conflicts with the path "
-                  + quoteValue(other.isEmpty() ? TaskPaths.CONTAINER_TASK_DIRECTORY : other));
-        }
-      }
-      paths.add(path);
       task.addVolumes(volume);
     }
   }
@@ -70,8 +54,18 @@ final class VolumeFields {
                     volume.hasName() ? volume.getName() : null,
                     volume.hasName() ? null : volume.getHostVolume(),
                     volume.getPath(),
-                    volume.getReadOnly()))
+                    volume.getReadOnly(),
+                    emptyToNull(volume.getSubPath())))
             .toList());
+  }
+
+  private static String parseSubPath(String field, String text) {
+    String path = Fields.parseText(field, text, 255).replaceAll("^\\./|/$", "");
+    if (!TaskPaths.isValidRelativePath(path)) {
+      throw new InvalidFieldException(
+          field, "expected a path inside the volume, such as app/data, found " + quoteValue(text));
+    }
+    return path;
   }
 
   private static VolumeMount parseVolume(String field, JobDefinition.Volume volume) {
@@ -86,6 +80,9 @@ final class VolumeFields {
       mount.setName(Fields.parseName(field + ".name", volume.name()));
     } else {
       mount.setHostVolume(Fields.parseName(field + ".host_volume", volume.hostVolume()));
+    }
+    if (volume.subPath() != null) {
+      mount.setSubPath(parseSubPath(field + ".sub_path", volume.subPath()));
     }
     return mount
         .setPath(

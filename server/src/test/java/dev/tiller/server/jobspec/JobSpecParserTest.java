@@ -195,7 +195,7 @@ class JobSpecParserTest {
           resources: {memory: 256} | resources.memory
           resources: {memory: 256m} | resources.memory
           resources: {ports: [8080]} | resources.ports[0]
-          env: {A-B: x} | env.A-B
+          env: {A+B: x} | env.A+B
           env: {A: } | env.A
           env: {A: "\\0"} | env.A
           env: {TILLER_FENCING_TOKEN: 1} | env.TILLER_FENCING_TOKEN

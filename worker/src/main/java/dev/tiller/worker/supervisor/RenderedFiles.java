@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor;
 
 import com.google.common.base.Splitter;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.TaskPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,8 @@ final class RenderedFiles {
         task.getTemplate().getFilesList().stream()
             .filter(InlineFile::getTemplate)
             .map(InlineFile::getPath)
+            // The others are deleted with the sandboxes.
+            .filter(path -> !TaskPaths.isAbsolute(path))
             .collect(Collectors.joining("\0"));
     if (!paths.isEmpty()) {
       Files.writeString(task.getTaskDirectory().resolve(LIST_FILE), paths);

@@ -2,9 +2,14 @@ package dev.tiller.worker.supervisor;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.TaskPaths;
+import dev.tiller.worker.supervisor.process.Linux;
+import dev.tiller.worker.supervisor.sandbox.ContainerMounts;
 import dev.tiller.worker.supervisor.sandbox.UserIds;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +25,18 @@ public record TaskFiles(TaskContext task, UserIds owner) {
     Path workDirectory = Directories.createPublic(task.getWorkDirectory());
     RenderedFiles.recordFiles(task);
     for (InlineFile file : task.getTemplate().getFilesList()) {
+      if (isMounted(file)) {
+        Path source = ContainerMounts.getSource(task, file);
+        Files.createDirectories(source.getParent());
+        writeFile(source, file);
+        owner.changeOwner(task.settings(), source);
+        continue;
+      }
       Path path = resolvePath(file);
       Directories.createBelow(workDirectory, Objects.requireNonNull(path.getParent()));
       writeFile(path, file);
     }
+    ContainerMounts.createDirectories(task);
     try (Stream<Path> paths = Files.walk(workDirectory)) {
       for (Path path : paths.toList()) {
         owner.changeOwner(task.settings(), path);
@@ -35,8 +48,15 @@ public record TaskFiles(TaskContext task, UserIds owner) {
     }
   }
 
-  /** Replaces a file atomically, and follows no link that the running task may have made. */
+  /**
+   * Follows no link that the running task may have made. A file in the work directory is replaced
+   * atomically.
+   */
   void replaceFile(InlineFile file) throws IOException {
+    if (isMounted(file)) {
+      overwriteFile(ContainerMounts.getSource(task, file), file.getContentBytes());
+      return;
+    }
     Path path = task.getTaskDirectory().relativize(resolvePath(file));
     Path staged = task.getTaskDirectory().resolve(RenderedFiles.STAGED_FILE);
     try (DirectoryStream<Path> stream = Files.newDirectoryStream(task.getTaskDirectory())) {
@@ -46,6 +66,32 @@ public record TaskFiles(TaskContext task, UserIds owner) {
       moveFile(source, Objects.requireNonNull(staged.getFileName()), source, path);
     } finally {
       Files.deleteIfExists(staged);
+    }
+  }
+
+  private boolean isMounted(InlineFile file) {
+    return TaskPaths.isAbsolute(file.getPath()) && !task.getTemplate().getImage().isEmpty();
+  }
+
+  /** A mount refers to the inode, so a rename would leave the containers with the old content. */
+  private static void overwriteFile(Path path, ByteString content) throws IOException {
+    // While this is open, the task can take no lease, which would block a shared thread.
+    int descriptor = Linux.openForWriting(path);
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      int oldSize = (int) Math.min(file.length(), content.size());
+      try {
+        // On a full disk this fails before the old content has changed.
+        file.seek(oldSize);
+        file.write(content.substring(oldSize).toByteArray());
+      } catch (IOException e) {
+        file.setLength(oldSize);
+        throw e;
+      }
+      file.seek(0);
+      file.write(content.toByteArray(), 0, oldSize);
+      file.setLength(content.size());
+    } finally {
+      Linux.closeDescriptor(descriptor);
     }
   }
 

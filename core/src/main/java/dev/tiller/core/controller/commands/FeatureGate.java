@@ -1,6 +1,7 @@
 package dev.tiller.core.controller.commands;
 
 import dev.tiller.core.decision.Results;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.state.ClusterState;
@@ -29,6 +30,12 @@ public final class FeatureGate {
           new Feature("labels", command -> command.getPutJob().getSpec().getLabelsCount() > 0),
           new Feature("parallelism", command -> command.getPutJob().getSpec().getParallelism() > 0),
           new Feature("restart --failed", command -> command.getRestartJob().getOnlyFailed()),
+          new Feature(
+              "each of args, cpu_limit, memory_limit, cap_add, cap_drop, sub_path, a user's group,"
+                  + " an absolute path, an env file, and a reference or dot in a variable",
+              command ->
+                  Capabilities.isRequired(
+                      command.getPutJob().getSpec(), Capabilities.TASK_CONFIGURATION)),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

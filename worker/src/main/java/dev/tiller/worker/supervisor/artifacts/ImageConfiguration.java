@@ -27,6 +27,7 @@ public final class ImageConfiguration {
           "loongarch64", Set.of("loong64"));
 
   private final String architecture;
+  private final List<String> entrypoint;
   private final List<String> command;
   private final String workingDirectory;
   private final String user;
@@ -37,13 +38,8 @@ public final class ImageConfiguration {
   public ImageConfiguration(Path imageDirectory) {
     JsonNode root = JsonMapper.shared().readTree(imageDirectory.resolve(FILE_NAME));
     architecture = root.path("architecture").asString("");
-    command =
-        Stream.of("/config/Entrypoint", "/config/Cmd")
-            .flatMap(pointer -> root.at(pointer).valueStream())
-            .map(JsonNode::asString)
-            // An entrypoint of one empty string stands for none.
-            .dropWhile(String::isEmpty)
-            .toList();
+    entrypoint = joinLists(root, "/config/Entrypoint");
+    command = joinLists(root, "/config/Entrypoint", "/config/Cmd");
     workingDirectory = root.at("/config/WorkingDir").asString("");
     user = root.at("/config/User").asString("");
     variables = root.at("/config/Env");
@@ -80,6 +76,10 @@ public final class ImageConfiguration {
     return Signals.findNumber(stopSignal).isPresent() ? stopSignal : null;
   }
 
+  public List<String> getEntrypoint() {
+    return entrypoint;
+  }
+
   /** Returns the entrypoint and its arguments. */
   public List<String> getCommand() {
     return command;
@@ -103,6 +103,15 @@ public final class ImageConfiguration {
   /** Each element is "NAME=VALUE". */
   public Iterable<JsonNode> getVariables() {
     return variables;
+  }
+
+  private static List<String> joinLists(JsonNode root, String... pointers) {
+    return Stream.of(pointers)
+        .flatMap(pointer -> root.at(pointer).valueStream())
+        .map(JsonNode::asString)
+        // An entrypoint of one empty string stands for none.
+        .dropWhile(String::isEmpty)
+        .toList();
   }
 
   private static Path findBlob(Path layout, JsonNode descriptor) throws IOException {

@@ -3,13 +3,16 @@ package dev.tiller.worker.supervisor.artifacts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.protocol.artifacts.Artifacts;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.process.TaskCommand;
+import dev.tiller.worker.supervisor.sandbox.ContainerMounts;
 import dev.tiller.worker.supervisor.volumes.TaskVolumes;
 import dev.tiller.worker.supervisor.volumes.TaskVolumes.Volume;
 import dev.tiller.worker.unpacker.ArtifactUnpacker;
@@ -19,7 +22,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,6 @@ public final class TaskArtifacts {
   /** The sandbox of {@code command} must show {@code inputFiles}. */
   public record Unpacking(TaskCommand command, List<Path> inputFiles) {}
 
-  private static final Pattern TAR_NAME =
-      Pattern.compile(
-          "(?s).*\\.(tar(\\.(gz|gzip|bz2?|bzip2|xz|zstd?|z|lz|lzma|lzo))?|tgz|tbz2?|txz)");
   private static final Pattern LEGACY_CACHE_KEY = Pattern.compile("artifact-[0-9a-f]{64}");
   private static final String SCRIPT = Programs.readScript("task-artifacts.sh");
 
@@ -44,7 +43,7 @@ public final class TaskArtifacts {
   public static @Nullable Unpacking prepareUnpacking(
       TaskContext task, TaskDownloads downloads, DownloadCache.Pin pin, UnpackerRuntime runtime)
       throws IOException {
-    List<Artifact> artifacts = task.getTemplate().getArtifactsList();
+    List<Artifact> artifacts = ContainerMounts.listUnpackedArtifacts(task);
     List<Volume> volumes = listAffectedVolumes(task);
     if (artifacts.isEmpty() && volumes.isEmpty()) {
       return null;
@@ -97,7 +96,7 @@ public final class TaskArtifacts {
         volumes.add(volume);
       } else if (hasRecords(task, volume)) {
         Path path = Path.of("/.tiller-volume-" + hashName(volume.path().toString()));
-        volumes.add(new Volume(volume.source(), path, false, volume.hiddenPaths()));
+        volumes.add(volume.withPath(path));
       }
     }
     return volumes;
@@ -110,7 +109,7 @@ public final class TaskArtifacts {
     for (Volume volume : listVolumes(task)) {
       Path mountPoint = Path.of(getMountPoint(volume));
       if (!volume.readOnly()
-          && task.getTemplate().getArtifactsList().stream()
+          && ContainerMounts.listUnpackedArtifacts(task).stream()
               .map(artifact -> Path.of(".", artifact.getPath()))
               .anyMatch(target -> target.startsWith(mountPoint) || mountPoint.startsWith(target))) {
         volumes.add(volume);
@@ -140,7 +139,9 @@ public final class TaskArtifacts {
 
   private static boolean isHostVolume(TaskContext task, Volume volume) {
     return task.settings().getHostVolumesMap().values().stream()
-        .anyMatch(declared -> Path.of(declared.getPath()).equals(volume.source()));
+        .anyMatch(declared ->
+            volume.source().startsWith(declared.getPath())
+                && !volume.source().startsWith(task.directory().getVolumesDirectory()));
   }
 
   private static boolean hasRecords(TaskContext task, Volume volume) {
@@ -158,7 +159,7 @@ public final class TaskArtifacts {
   }
 
   private static TaskCommand createCommand(List<String> arguments) {
-    return new TaskCommand(TaskCommand.Role.ARTIFACT, "all", "", "", arguments, List.of());
+    return new TaskCommand(TaskCommand.Role.ARTIFACT, "all", "", "", arguments, false, List.of());
   }
 
   private static String getMountPoint(Volume volume) {
@@ -168,7 +169,7 @@ public final class TaskArtifacts {
   private static String getTarget(Artifact artifact) throws IOException {
     String target = "./" + artifact.getPath();
     if (getKind(artifact).equals("file") && target.endsWith("/")) {
-      target += TaskDownloads.getFileName(artifact);
+      target += Artifacts.getFileName(artifact);
     }
     if (Iterables.contains(Path.of(target), Path.of(".."))) {
       throw new IOException("invalid artifact path \"%s\"".formatted(target));
@@ -177,11 +178,7 @@ public final class TaskArtifacts {
   }
 
   private static String getKind(Artifact artifact) {
-    String lowerCaseName = TaskDownloads.getFileName(artifact).toLowerCase(Locale.ROOT);
-    if (TAR_NAME.matcher(lowerCaseName).matches()) {
-      return "tar";
-    }
-    return lowerCaseName.endsWith(".zip") ? "zip" : "file";
+    return Ascii.toLowerCase(Artifacts.getKind(artifact).name());
   }
 
   private static String hashName(String name) {

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.protocol.artifacts.Artifacts;
 import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.worker.supervisor.Directories;
 import dev.tiller.worker.supervisor.TaskContext;
@@ -16,7 +17,6 @@ import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.process.TaskCommand;
 import dev.tiller.worker.supervisor.sandbox.ContainerUsers;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -79,7 +79,7 @@ public final class TaskDownloads implements AutoCloseable {
       addItem(
           getArtifactKey(artifact),
           artifact.getUrl(),
-          "downloading artifact " + getFileName(artifact),
+          "downloading artifact " + Artifacts.getFileName(artifact),
           (directory, unused, onRetry) -> downloadArtifact(artifact, directory, unused, onRetry));
     }
     CompletableFuture<Object> end = CompletableFuture.anyOf(whenSettled(), cancellation);
@@ -135,16 +135,11 @@ public final class TaskDownloads implements AutoCloseable {
     return getContent(getImageKey(image));
   }
 
-  Path getArtifactFile(Artifact artifact) {
+  public Path getArtifactFile(Artifact artifact) {
     return getContent(getArtifactKey(artifact)).resolve(ARTIFACT_FILE);
   }
 
   /** Returns the last segment of the URL's path. The rest of a URL may hold credentials. */
-  static String getFileName(Artifact artifact) {
-    String path = URI.create(artifact.getUrl()).getPath();
-    return path.substring(path.lastIndexOf('/') + 1);
-  }
-
   @Override
   public void close() {
     itemsByKey.values().forEach(item -> item.use().close());

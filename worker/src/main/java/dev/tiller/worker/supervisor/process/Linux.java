@@ -26,6 +26,8 @@ public final class Linux {
   private static final int SIGEVENT_BYTES = 64;
   private static final int SIGEVENT_SIGNO_OFFSET = 8;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int O_WRONLY_NONBLOCK = 0x801;
+  private static final int O_PATH = 0x200000;
   private static final int F_GETLK = 5;
   private static final short F_WRLCK = 1;
   private static final int FLOCK_BYTES = 32;
@@ -110,16 +112,23 @@ public final class Linux {
     }
   }
 
-  /** An open directory with a short path, since a socket's path is limited to 107 bytes. */
+  /**
+   * Refers to a directory or other file, wherever that moves, and without opening its content. Its
+   * path is short, since a socket's path is limited to 107 bytes.
+   */
   public static final class DirectoryHandle implements AutoCloseable {
     private final int descriptor;
 
     public DirectoryHandle(Path directory) throws IOException {
-      descriptor = openPath(directory);
+      descriptor = openPath(directory, O_RDONLY_CLOEXEC | O_PATH);
+    }
+
+    public Path getPath() {
+      return Path.of("/proc/self/fd", Integer.toString(descriptor));
     }
 
     public Path resolveFile(String name) {
-      return Path.of("/proc/self/fd", Integer.toString(descriptor), name);
+      return getPath().resolve(name);
     }
 
     @Override
@@ -194,8 +203,17 @@ public final class Linux {
   }
 
   public static int openPath(Path path) throws IOException {
+    return openPath(path, O_RDONLY_CLOEXEC);
+  }
+
+  /** Fails, instead of waiting, if the file's owner holds a lease on it. */
+  public static int openForWriting(Path path) throws IOException {
+    return openPath(path, O_RDONLY_CLOEXEC | O_WRONLY_NONBLOCK);
+  }
+
+  private static int openPath(Path path, int flags) throws IOException {
     try (var arena = Arena.ofConfined()) {
-      int descriptor = callFunction(OPEN, arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+      int descriptor = callFunction(OPEN, arena.allocateFrom(path.toString()), flags);
       if (descriptor < 0) {
         throw new IOException("cannot open " + path);
       }

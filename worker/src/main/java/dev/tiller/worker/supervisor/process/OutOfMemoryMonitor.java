@@ -1,6 +1,8 @@
 package dev.tiller.worker.supervisor.process;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.model.ResourceLimits;
+import dev.tiller.core.model.Resources;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.logs.TaskLogs;
 import java.time.Duration;
@@ -13,6 +15,7 @@ public final class OutOfMemoryMonitor {
 
   private final TaskCgroup cgroup;
   private final TaskLogs logs;
+  private final String limitField;
   private final int limitMib;
   private volatile long loggedCount;
   private volatile boolean stopped;
@@ -20,7 +23,9 @@ public final class OutOfMemoryMonitor {
   public OutOfMemoryMonitor(TaskContext task, TaskCgroup cgroup, TaskLogs logs) {
     this.cgroup = cgroup;
     this.logs = logs;
-    this.limitMib = task.getTemplate().getResources().getMemoryMib();
+    Resources resources = task.getTemplate().getResources();
+    this.limitField = resources.getMemoryLimitMib() == 0 ? "memory" : "memory_limit";
+    this.limitMib = ResourceLimits.getMemoryMib(resources);
   }
 
   public void startPolling(Executor blockingExecutor) {
@@ -46,8 +51,8 @@ public final class OutOfMemoryMonitor {
     long count = cgroup.countOutOfMemoryKills();
     if (!stopped && count > loggedCount) {
       logs.appendError(
-          "out of memory: the kernel killed %d of the task's processes; resources.memory is %d MiB"
-              .formatted(count - loggedCount, limitMib));
+          "out of memory: the kernel killed %d of the task's processes; resources.%s is %d MiB"
+              .formatted(count - loggedCount, limitField, limitMib));
       loggedCount = count;
     }
   }

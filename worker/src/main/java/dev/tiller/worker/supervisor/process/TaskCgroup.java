@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.process;
 
+import dev.tiller.core.model.ResourceLimits;
 import dev.tiller.core.model.Resources;
 import dev.tiller.worker.wire.CgroupSettings;
 import java.io.IOException;
@@ -108,12 +109,15 @@ public final class TaskCgroup {
         Files.writeString(parentDirectory.resolve("cgroup.subtree_control"), CONTROLLERS);
       }
     }
-    long quotaMicros =
-        Math.max(MIN_CPU_QUOTA_MICROS, (long) resources.getCpuMillis() * CPU_PERIOD_MICROS / 1000);
-    String memoryBytes = Long.toString((long) resources.getMemoryMib() << 20);
+    int limitMillis = ResourceLimits.getCpuMillis(resources);
+    String quotaMicros =
+        limitMillis == ResourceLimits.UNLIMITED_CPU
+            ? (version == 1 ? "-1" : "max")
+            : "" + Math.max(MIN_CPU_QUOTA_MICROS, (long) limitMillis * CPU_PERIOD_MICROS / 1000);
+    String memoryBytes = Long.toString((long) ResourceLimits.getMemoryMib(resources) << 20);
     if (version == 1) {
       Files.writeString(cpuDirectory.resolve("cpu.cfs_period_us"), "" + CPU_PERIOD_MICROS);
-      Files.writeString(cpuDirectory.resolve("cpu.cfs_quota_us"), "" + quotaMicros);
+      Files.writeString(cpuDirectory.resolve("cpu.cfs_quota_us"), quotaMicros);
       Files.writeString(memoryDirectory.resolve("memory.limit_in_bytes"), memoryBytes);
       writeSwapLimit("memory.memsw.limit_in_bytes", memoryBytes);
     } else if (version == 2) {
@@ -121,10 +125,36 @@ public final class TaskCgroup {
       Files.writeString(memoryDirectory.resolve("memory.max"), memoryBytes);
       writeSwapLimit("memory.swap.max", "0");
     }
+    if (version != 0) {
+      protectReservation(resources);
+    }
     if (pidsDirectory != null) {
       Files.writeString(
           pidsDirectory.resolve("pids.max"),
           "" + Math.min(MAX_PROCESS_LIMIT, getProcessLimit(resources) + runtimeThreadCount));
+    }
+  }
+
+  /**
+   * Makes a busy machine divide its CPU by the reservations, with the kernel's default weight for
+   * one core. A task that cannot exceed its reservation takes nothing from others with more weight.
+   */
+  private void protectReservation(Resources resources) throws IOException {
+    long millis = resources.getCpuMillis();
+    if (resources.getCpuLimitMillis() != 0 || millis > 1000) {
+      Files.writeString(
+          cpuDirectory.resolve(version == 1 ? "cpu.shares" : "cpu.weight"),
+          ""
+              + (version == 1
+                  ? Math.clamp(millis * 1024 / 1000, 2, 1 << 18)
+                  : Math.clamp(millis / 10, 1, 10_000)));
+    }
+  }
+
+  /** When the machine runs out of memory, the kernel first kills tasks that may have caused it. */
+  static void adjustOutOfMemoryScore(Resources resources, long pid) throws IOException {
+    if (resources.getMemoryLimitMib() != 0) {
+      Files.writeString(Path.of("/proc", "" + pid, "oom_score_adj"), "1000");
     }
   }
 

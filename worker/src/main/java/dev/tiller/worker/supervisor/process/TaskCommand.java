@@ -13,10 +13,17 @@ import java.util.List;
  * @param image empty for a command on the worker's own file system
  * @param user empty for the default
  * @param arguments empty for the image's own command
+ * @param usesEntrypoint whether the arguments follow the image's entrypoint
  * @param env added to the task's variables
  */
 public record TaskCommand(
-    Role role, String name, String image, String user, List<String> arguments, List<Variable> env) {
+    Role role,
+    String name,
+    String image,
+    String user,
+    List<String> arguments,
+    boolean usesEntrypoint,
+    List<Variable> env) {
   public enum Role {
     ARTIFACT,
     INIT,
@@ -38,6 +45,7 @@ public record TaskCommand(
             task.getImage(),
             task.getUser(),
             task.getCommandList(),
+            task.getCommandCount() == task.getArgCount(),
             List.of()));
     return commands;
   }
@@ -60,6 +68,7 @@ public record TaskCommand(
         hasOwnImage ? command.getImage() : task.getImage(),
         hasOwnImage ? "" : task.getUser(),
         command.getCommandList(),
+        command.getCommandCount() == command.getArgCount(),
         command.getEnvList());
   }
 }

@@ -1,6 +1,13 @@
 package dev.tiller.worker.supervisor.process;
 
+import static dev.tiller.core.model.VariableReferences.NAME;
+import static dev.tiller.core.model.VariableReferences.REFERENCE;
+import static dev.tiller.core.model.VariableReferences.SHELL_NAME;
+
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import dev.tiller.core.model.EnvFile;
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Variable;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -11,25 +18,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** A task's environment variables, and the scripts that run a command with them. */
 public final class TaskEnvironment {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
-  private static final Pattern REFERENCE = Pattern.compile("(\\$?)\\$\\{(" + NAME + ")}");
-
-  private static final String OPTION_INDEX = "OPTIND";
-  private static final String OPTION_INDEX_ALIAS = "TILLER_OPTIND";
-
-  /** The kernel's usual limit for the arguments of a program. */
-  private static final int MAX_EXPANSION_LENGTH = 2 << 20;
+  private static final String ALIAS_PREFIX = "TILLER_ALIAS_";
 
   private final Map<String, String> variables = new LinkedHashMap<>();
 
@@ -39,43 +37,77 @@ public final class TaskEnvironment {
     TaskLaunch launch = task.launch();
     ExecSettings settings = task.settings();
     variables.putAll(defaults);
+    Map<String, String> unexpanded = new LinkedHashMap<>();
     // The job's PATH or JAVA_TOOL_OPTIONS must not affect the unpacking of its artifacts.
     if (command.role() != TaskCommand.Role.ARTIFACT) {
-      Iterables.concat(launch.getTemplate().getEnvList(), command.env())
-          .forEach(variable -> variables.put(variable.getName(), variable.getValue()));
+      for (Variable variable : listJobVariables(task, command)) {
+        unexpanded.remove(variable.getName());
+        (variable.getHasReferences() ? unexpanded : variables)
+            .put(variable.getName(), variable.getValue());
+      }
     }
     // The CLI reads this variable too, so a job may set it.
     variables.putIfAbsent("TILLER_NAMESPACE", Namespaces.getNamespace(launch.getJobName()));
     if (launch.getSlotCount() > 0) {
       variables.putIfAbsent("TILLER_COUNT", Integer.toString(launch.getSlotCount()));
     }
-    variables.put("TILLER_JOB", Namespaces.getLocalName(launch.getJobName()));
-    variables.put("TILLER_JOB_VERSION", Long.toString(launch.getJobVersion()));
-    variables.put("TILLER_SLOT", Integer.toString(launch.getSlotIndex()));
-    variables.put("TILLER_FENCING_TOKEN", Long.toString(launch.getTaskId()));
-    variables.put("TILLER_WORKER", settings.getWorkerName());
-    variables.put("TILLER_WORKER_ADDRESS", settings.getWorkerAddress());
-    variables.put("TILLER_TASK_DIR", workDirectory.toString());
+    Map<String, String> fixed = new LinkedHashMap<>();
+    fixed.put("TILLER_JOB", Namespaces.getLocalName(launch.getJobName()));
+    fixed.put("TILLER_JOB_VERSION", Long.toString(launch.getJobVersion()));
+    fixed.put("TILLER_SLOT", Integer.toString(launch.getSlotIndex()));
+    fixed.put("TILLER_FENCING_TOKEN", Long.toString(launch.getTaskId()));
+    fixed.put("TILLER_WORKER", settings.getWorkerName());
+    fixed.put("TILLER_WORKER_ADDRESS", settings.getWorkerAddress());
+    fixed.put("TILLER_TASK_DIR", workDirectory.toString());
     List<String> portNames = launch.getTemplate().getResources().getPortNamesList();
     for (int index = 0; index < launch.getPortsCount(); index++) {
       String name = portNames.get(index).toUpperCase(Locale.ROOT).replace('-', '_');
-      variables.put("TILLER_PORT_" + name, Integer.toString(task.getListeningPort(index)));
-      variables.put("TILLER_HOST_PORT_" + name, Integer.toString(launch.getPorts(index)));
+      fixed.put("TILLER_PORT_" + name, Integer.toString(task.getListeningPort(index)));
+      fixed.put("TILLER_HOST_PORT_" + name, Integer.toString(launch.getPorts(index)));
     }
+    variables.putAll(fixed);
+    unexpanded.keySet().removeAll(fixed.keySet());
+    new VariableExpander("env").expandVariables(unexpanded, variables);
+  }
+
+  /** A later variable replaces an earlier one. */
+  private static List<Variable> listJobVariables(TaskContext task, TaskCommand command) {
+    List<Variable> variables = new ArrayList<>(task.getTemplate().getEnvList());
+    for (InlineFile file : task.getTemplate().getFilesList()) {
+      if (file.getEnv()) {
+        try {
+          EnvFile.parseVariables(file.getContent())
+              .forEach((name, value) ->
+                  variables.add(Variable.newBuilder().setName(name).setValue(value).build()));
+        } catch (IllegalArgumentException invalid) {
+          throw new IllegalArgumentException(
+              "env file %s: %s".formatted(file.getPath(), invalid.getMessage()), invalid);
+        }
+      }
+    }
+    variables.addAll(command.env());
+    return variables;
   }
 
   /** Returns the values of the job's variables to which the name of the program refers. */
   static List<String> listProgramValues(TaskContext task, TaskCommand command) {
-    List<String> names =
-        REFERENCE
-            .matcher(Iterables.getFirst(command.arguments(), ""))
-            .results()
-            .map(match -> match.group(2))
-            .toList();
-    return Stream.concat(task.getTemplate().getEnvList().stream(), command.env().stream())
-        .filter(variable -> names.contains(variable.getName()))
-        .map(Variable::getValue)
-        .toList();
+    Map<String, Variable> unvisited = new HashMap<>();
+    listJobVariables(task, command)
+        .forEach(variable -> unvisited.put(variable.getName(), variable));
+    List<String> texts = new ArrayList<>(List.of(Iterables.getFirst(command.arguments(), "")));
+    List<String> values = new ArrayList<>();
+    while (!texts.isEmpty()) {
+      for (MatchResult match : REFERENCE.matcher(texts.removeLast()).results().toList()) {
+        Variable variable = unvisited.remove(match.group(2));
+        if (variable != null && variable.getHasReferences()) {
+          texts.add(variable.getValue());
+          Splitter.on(REFERENCE).omitEmptyStrings().split(variable.getValue()).forEach(values::add);
+        } else if (variable != null) {
+          values.add(variable.getValue());
+        }
+      }
+    }
+    return values;
   }
 
   public Map<String, String> getVariables() {
@@ -105,12 +137,25 @@ public final class TaskEnvironment {
     return createPreamble(command) + formatExec("<&3");
   }
 
-  /** A shell interprets OPTIND, so env sets it, from a variable that no process list shows. */
+  /** A shell interprets OPTIND, and drops names with dots. */
+  private List<String> listAliasedNames() {
+    return variables.keySet().stream()
+        .filter(name -> name.equals("OPTIND") || !SHELL_NAME.matcher(name).matches())
+        .sorted()
+        .toList();
+  }
+
+  /** env sets the variables that the shell cannot, from aliases that no process list shows. */
   private String formatExec(String inputRedirection) {
+    List<String> names = listAliasedNames();
+    var options = new StringBuilder();
+    var assignments = new StringBuilder();
+    for (int index = 0; index < names.size(); index++) {
+      options.append("-u ").append(ALIAS_PREFIX).append(index).append(' ');
+      assignments.append(" %s=${%s%d}".formatted(names.get(index), ALIAS_PREFIX, index));
+    }
     String prefix =
-        variables.containsKey(OPTION_INDEX)
-            ? "/usr/bin/env -S '-u %1$s %2$s=${%1$s}' ".formatted(OPTION_INDEX_ALIAS, OPTION_INDEX)
-            : "";
+        names.isEmpty() ? "" : "/usr/bin/env -S '%s%s' ".formatted(options, assignments);
     return "exec %s\"$@\" %s 3<&-\n".formatted(prefix, inputRedirection);
   }
 
@@ -118,18 +163,22 @@ public final class TaskEnvironment {
     if (command.isEmpty()) {
       throw new IOException("command is empty");
     }
-    if (variables.containsKey(OPTION_INDEX) && command.getFirst().contains("=")) {
-      throw new IOException("with the variable OPTIND, the program's path cannot contain \"=\"");
+    List<String> aliasedNames = listAliasedNames();
+    if (!aliasedNames.isEmpty() && command.getFirst().contains("=")) {
+      throw new IOException(
+          "with the variable %s, the program's path cannot contain \"=\""
+              .formatted(aliasedNames.getFirst()));
     }
     var script = new StringBuilder();
     for (Map.Entry<String, String> variable : variables.entrySet()) {
-      if (!NAME.matcher(variable.getKey()).matches()) {
+      String name = variable.getKey();
+      int aliasIndex = Collections.binarySearch(aliasedNames, name);
+      if (aliasIndex >= 0 && !NAME.matcher(name).matches()) {
         throw new IOException(
-            "environment variable name \"%s\" does not match %s"
-                .formatted(variable.getKey(), NAME));
+            "environment variable name \"%s\" does not match %s".formatted(name, NAME));
       }
-      String name = variable.getKey().equals(OPTION_INDEX) ? OPTION_INDEX_ALIAS : variable.getKey();
-      script.append(formatExport(name, variable.getValue()));
+      script.append(
+          formatExport(aliasIndex < 0 ? name : ALIAS_PREFIX + aliasIndex, variable.getValue()));
     }
     script.append("cd \"$TILLER_TASK_DIR\" || exit\nunset OLDPWD\n");
     // The change of directory has overwritten these.
@@ -158,37 +207,19 @@ public final class TaskEnvironment {
    * which has the same variables and does not parse their values as code.
    */
   public List<String> expandCommand(List<String> command) {
-    List<String> expanded = new ArrayList<>();
-    int[] remainingLength = {MAX_EXPANSION_LENGTH};
-    for (String argument : command) {
-      expanded.add(
-          REFERENCE
-              .matcher(argument)
-              .replaceAll(reference -> {
-                if (remainingLength[0] < 0) {
-                  return "";
-                }
-                String replacement = getReplacement(reference);
-                remainingLength[0] -= replacement.length();
-                return replacement;
-              }));
-    }
-    if (remainingLength[0] < 0) {
-      throw new IllegalArgumentException(
-          "the variables in the command expand to more than %d characters"
-              .formatted(MAX_EXPANSION_LENGTH));
-    }
+    return expandArguments(List.of(), command);
+  }
+
+  /** The same for the {@code arguments} of an image's {@code entrypoint}, which stays as it is. */
+  public List<String> expandArguments(List<String> entrypoint, List<String> arguments) {
+    List<String> command = new ArrayList<>(entrypoint);
+    command.addAll(arguments);
+    List<String> expanded = new ArrayList<>(entrypoint);
+    var expander = new VariableExpander("the command");
+    arguments.forEach(argument -> expanded.add(expander.expandText(argument, variables::get)));
     ShellScripts.findScripts(command, expanded).stream()
         .forEach(index -> expanded.set(index, command.get(index)));
     return expanded;
-  }
-
-  private String getReplacement(MatchResult reference) {
-    boolean escaped = !reference.group(1).isEmpty();
-    return Matcher.quoteReplacement(
-        escaped
-            ? reference.group().substring(1)
-            : variables.getOrDefault(reference.group(2), reference.group()));
   }
 
   private static String formatExport(String name, String value) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.process;
 
+import dev.tiller.core.model.ResourceLimits;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.TaskExecution;
@@ -41,7 +42,7 @@ public record TaskExit(StopReason reason, int exitCode, String detail) {
       }
       String prefix = step.command().getMessagePrefix();
       if (cgroup.countOutOfMemoryKills() > 0) {
-        int limitMib = task.getTemplate().getResources().getMemoryMib();
+        int limitMib = ResourceLimits.getMemoryMib(task.getTemplate().getResources());
         String detail = "exceeded its memory limit of " + limitMib + " MiB";
         return new TaskExit(StopReason.OUT_OF_MEMORY, exitCode, prefix + detail);
       }

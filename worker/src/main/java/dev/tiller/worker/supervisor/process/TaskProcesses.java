@@ -126,7 +126,7 @@ public final class TaskProcesses {
     return command.image().isEmpty()
         ? new HostSandbox(
             task, command, UserIds.forHostCommand(task.settings(), command), List.of())
-        : new ContainerSandbox(task, command, downloads.getImageDirectory(command.image()));
+        : new ContainerSandbox(task, command, downloads);
   }
 
   private void createDirectories(TaskFiles files, Sandbox mainSandbox) throws IOException {
@@ -175,11 +175,13 @@ public final class TaskProcesses {
                     .createMask(task.launch())
                     .withValues(TaskEnvironment.listProgramValues(task, command)));
     addProcess(process);
+    sandbox.verifyMounts(process.getMainPid());
     CommandProcess.shareOutputPipes(process.getMainPid());
     // PID 1 stays outside: the task ends when it acts on SIGKILL, which throttling would delay.
     // So does the unpacking of an artifact, which a small CPU limit would draw out for minutes.
     if (command.role() != Role.ARTIFACT) {
       cgroup.addProcess(process.getMainPid());
+      TaskCgroup.adjustOutOfMemoryScore(task.getTemplate().getResources(), process.getMainPid());
     }
     return new Step(command, process);
   }

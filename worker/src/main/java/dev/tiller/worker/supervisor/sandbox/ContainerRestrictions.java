@@ -2,10 +2,17 @@ package dev.tiller.worker.supervisor.sandbox;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import dev.tiller.core.model.LinuxCapabilities;
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.worker.supervisor.TaskContext;
+import dev.tiller.worker.supervisor.process.TaskCommand;
+import java.io.IOException;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The system calls and kernel files that a container cannot use. */
+/** The capabilities, system calls and kernel files that a container cannot use. */
 final class ContainerRestrictions {
   private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
@@ -50,6 +57,34 @@ final class ContainerRestrictions {
     denyUserNamespace(seccomp, "clone", machine.equals("s390x") ? 1 : 0);
     // A filter cannot read the flags of clone3. After ENOSYS, the C library uses clone.
     addRule(seccomp, "clone3", ENOSYS);
+  }
+
+  /** {@code process} is that section of an OCI runtime configuration. */
+  static void addCapabilities(
+      ObjectNode process, TaskContext task, TaskCommand command, boolean isRoot)
+      throws IOException {
+    // Like its user, the job's capabilities are meant for its own image.
+    TaskTemplate template =
+        command.image().equals(task.getTemplate().getImage())
+            ? task.getTemplate()
+            : TaskTemplate.getDefaultInstance();
+    for (String name : LinuxCapabilities.listRestricted(template)) {
+      if (!task.settings().getAllowedCapabilitiesList().contains(name)) {
+        throw new IOException("the worker has no --allow-capability=" + name);
+      }
+    }
+    Set<String> bounding = LinuxCapabilities.computeBoundingSet(template);
+    ObjectNode sets = process.putObject("capabilities");
+    putCapabilities(sets, "bounding", bounding);
+    // Another user keeps only ambient capabilities across an exec.
+    for (String set :
+        WORDS.split(isRoot ? "effective permitted" : "effective permitted inheritable ambient")) {
+      putCapabilities(sets, set, isRoot ? bounding : template.getCapAddList());
+    }
+  }
+
+  private static void putCapabilities(ObjectNode sets, String set, Collection<String> names) {
+    names.stream().map(name -> "CAP_" + name).forEach(sets.putArray(set)::add);
   }
 
   private static void denyUserNamespace(ObjectNode seccomp, String call, int flagsIndex) {

@@ -4,6 +4,7 @@ import dev.tiller.core.model.TaskPaths;
 import dev.tiller.worker.supervisor.Directories;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.artifacts.ImageConfiguration;
+import dev.tiller.worker.supervisor.artifacts.TaskDownloads;
 import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.process.TaskCgroup;
 import dev.tiller.worker.supervisor.process.TaskCommand;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,29 +54,9 @@ public final class ContainerSandbox implements Sandbox {
   private static final String DEFAULT_SEARCH_PATH =
       "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
-  /**
-   * The defaults of Docker. Some have no effect inside a user namespace, but the kernel refuses to
-   * run a program with a file capability that is not among them.
-   */
-  private static final List<String> CAPABILITIES =
-      List.of(
-          "CAP_AUDIT_WRITE",
-          "CAP_CHOWN",
-          "CAP_DAC_OVERRIDE",
-          "CAP_FOWNER",
-          "CAP_FSETID",
-          "CAP_KILL",
-          "CAP_MKNOD",
-          "CAP_NET_BIND_SERVICE",
-          "CAP_NET_RAW",
-          "CAP_SETFCAP",
-          "CAP_SETGID",
-          "CAP_SETPCAP",
-          "CAP_SETUID",
-          "CAP_SYS_CHROOT");
-
   private final TaskContext task;
   private final TaskCommand command;
+  private final TaskDownloads downloads;
   private final Path imageDirectory;
   private final String runtime;
   private final ImageConfiguration image;
@@ -88,11 +70,12 @@ public final class ContainerSandbox implements Sandbox {
   private final MountTable table = new MountTable();
   private final ObjectNode config = JsonMapper.shared().createObjectNode();
 
-  public ContainerSandbox(TaskContext task, TaskCommand command, Path imageDirectory)
+  public ContainerSandbox(TaskContext task, TaskCommand command, TaskDownloads downloads)
       throws IOException {
     this.task = task;
     this.command = command;
-    this.imageDirectory = imageDirectory;
+    this.downloads = downloads;
+    this.imageDirectory = downloads.getImageDirectory(command.image());
     this.directory = task.getSandboxDirectory(command);
     this.bundle = directory.resolve("bundle");
     this.runtime = Programs.requireProgram(task.settings(), "runc");
@@ -149,6 +132,11 @@ public final class ContainerSandbox implements Sandbox {
   }
 
   @Override
+  public void verifyMounts(long pid) throws IOException {
+    table.verifySubPaths(pid, bundle, Path.of(BUNDLE));
+  }
+
+  @Override
   public List<String> createCheckCommand(long execId) {
     return createExecCommand(
         environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()), execId);
@@ -189,7 +177,7 @@ public final class ContainerSandbox implements Sandbox {
     if (command.user().isEmpty()) {
       return ImageUser.lookUpConfiguredUser(rootfs, image.getUser());
     }
-    UserIds.requireAllowed(task.settings(), command.user());
+    UserIds.requireAllowedInContainer(task.settings(), command.user());
     return ImageUser.lookUpJobUser(rootfs, command.user());
   }
 
@@ -205,11 +193,14 @@ public final class ContainerSandbox implements Sandbox {
     return variables;
   }
 
-  private void describeProcess(ObjectNode process) {
+  private void describeProcess(ObjectNode process) throws IOException {
     if (command.arguments().isEmpty()) {
       image.getCommand().forEach(process.putArray("args")::add);
     } else {
-      environment.expandCommand(command.arguments()).forEach(process.putArray("args")::add);
+      List<String> entrypoint = command.usesEntrypoint() ? image.getEntrypoint() : List.of();
+      environment
+          .expandArguments(entrypoint, command.arguments())
+          .forEach(process.putArray("args")::add);
     }
     ArrayNode env = process.putArray("env");
     environment.getVariables().forEach((name, value) -> env.add(name + "=" + value));
@@ -221,15 +212,10 @@ public final class ContainerSandbox implements Sandbox {
       imageUser.supplementaryGroupIds().forEach(user.putArray("additionalGids")::add);
     }
     process.put("noNewPrivileges", true);
-    ObjectNode capabilities = process.putObject("capabilities");
-    CAPABILITIES.forEach(capabilities.putArray("bounding")::add);
-    if (containerIds.userId() == 0) {
-      CAPABILITIES.forEach(capabilities.putArray("effective")::add);
-      CAPABILITIES.forEach(capabilities.putArray("permitted")::add);
-    }
+    ContainerRestrictions.addCapabilities(process, task, command, containerIds.userId() == 0);
     if (task.needsProcessRlimit()) {
       long limit = task.getProcessRlimit();
-      ObjectNode rlimit = process.putArray("rlimits").addObject();
+      ObjectNode rlimit = process.withArrayProperty("rlimits").addObject();
       rlimit.put("type", "RLIMIT_NPROC").put("soft", limit).put("hard", limit);
     }
   }
@@ -317,7 +303,13 @@ public final class ContainerSandbox implements Sandbox {
       }
     }
     addBind(task.getWorkDirectory(), TASK_DIRECTORY, false);
-    for (Volume volume : TaskVolumes.listVolumes(task, command)) {
+    List<Volume> volumes = new ArrayList<>(TaskVolumes.listVolumes(task, command));
+    volumes.addAll(ContainerMounts.listMounts(task, downloads));
+    // A mount covers those before it. A link can lead a file's path into any directory.
+    volumes.sort(
+        Comparator.comparing((Volume volume) -> !Files.isDirectory(volume.source()))
+            .thenComparingInt(volume -> TASK_DIRECTORY.resolve(volume.path()).getNameCount()));
+    for (Volume volume : volumes) {
       table.addVolume(volume, stageMount(volume.source(), TASK_DIRECTORY.resolve(volume.path())));
     }
   }

@@ -57,6 +57,10 @@ public record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> group
     return hasHostId(userMappings, hostIds.userId()) && hasHostId(groupMappings, hostIds.groupId());
   }
 
+  public boolean hasHostUser(long hostUserId) {
+    return hasHostId(userMappings, hostUserId);
+  }
+
   private static boolean hasHostId(List<IdMapping> mappings, long id) {
     return mappings.stream()
         .anyMatch(range -> id >= range.hostId() && id < range.hostId() + range.size());

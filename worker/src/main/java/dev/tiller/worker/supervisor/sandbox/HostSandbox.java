@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ public final class HostSandbox implements Sandbox {
   private final ExecSettings settings;
   private final UserIds ids;
   private final List<Path> inputFiles;
+  private @Nullable RootFileSystem rootFileSystem;
 
   /** The command can read {@code inputFiles}, even in a hidden directory. */
   public HostSandbox(TaskContext task, TaskCommand command, UserIds ids, List<Path> inputFiles) {
@@ -95,7 +97,15 @@ public final class HostSandbox implements Sandbox {
       root.addVolume(volume, task.getWorkDirectory().resolve(volume.path()));
     }
     root.writeMountTable();
+    rootFileSystem = root;
     return new Launch(directory, createUnprivilegedShell(), null);
+  }
+
+  @Override
+  public void verifyMounts(long pid) throws IOException {
+    Objects.requireNonNull(rootFileSystem).verifySubPaths(pid);
+    // The sandbox lives as long as its task.
+    rootFileSystem = null;
   }
 
   @Override

@@ -33,10 +33,11 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
   private static final int HOME_INDEX = 5;
   private static final int MEMBERS_INDEX = 3;
 
-  /** A number that is not listed is also the user's group. */
-  static ImageUser lookUpJobUser(Path rootfs, String user) throws IOException {
-    Long userId = Longs.tryParse(user);
-    return lookUpUser(rootfs, user, "", userId == null ? 0 : userId);
+  /** {@code setting} is "USER[:GROUP]". A number that is not listed is also the default group. */
+  static ImageUser lookUpJobUser(Path rootfs, String setting) throws IOException {
+    List<String> parts = Splitter.on(':').splitToList(setting + ":");
+    Long userId = Longs.tryParse(parts.get(0));
+    return lookUpUser(rootfs, parts.get(0), parts.get(1), userId == null ? 0 : userId);
   }
 
   /**

@@ -2,10 +2,13 @@ package dev.tiller.worker.supervisor.sandbox;
 
 import com.google.common.base.Splitter;
 import dev.tiller.worker.supervisor.volumes.TaskVolumes;
+import dev.tiller.worker.supervisor.volumes.VolumeSubPath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,6 +23,7 @@ final class MountTable {
   private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
   private final StringBuilder text = new StringBuilder();
+  private final Map<Path, VolumeSubPath> subPathsByTarget = new HashMap<>();
   private @Nullable NavigableMap<Path, String> optionsByMountPoint;
 
   void addFileSystem(String type, Path target, String options) {
@@ -29,6 +33,9 @@ final class MountTable {
 
   void addVolume(TaskVolumes.Volume volume, Path target) throws IOException {
     addBind(volume.source(), target, volume.readOnly());
+    if (volume.subPath() != null) {
+      subPathsByTarget.put(target, volume.subPath());
+    }
     if (!volume.readOnly()) {
       // A mount point cannot be renamed, which would show the hidden path to the next task.
       Set<Path> ancestors = new TreeSet<>();
@@ -76,6 +83,13 @@ final class MountTable {
             target.resolve(source.relativize(mount.getKey())),
             mount.getValue().contains("noexec"));
       }
+    }
+  }
+
+  /** {@code pid} has created the mounts, and sees those below {@code base} below {@code view}. */
+  void verifySubPaths(long pid, Path base, Path view) throws IOException {
+    for (var entry : subPathsByTarget.entrySet()) {
+      entry.getValue().verifyMount(pid, view.resolve(base.relativize(entry.getKey())));
     }
   }
 

@@ -38,6 +38,7 @@ final class RootFileSystem {
   private final Path sandboxDirectory;
   private final Path rootDirectory;
   private final NavigableMap<Path, Mount> mounts = new TreeMap<>();
+  private final MountTable table = new MountTable();
   private int emptyDirectoryCount;
 
   /** The root directory starts empty and read-only. */
@@ -79,7 +80,6 @@ final class RootFileSystem {
 
   /** Creates the mount points, and writes the mount table. */
   void writeMountTable() throws IOException {
-    var table = new MountTable();
     NavigableMap<Path, Mount> added = new TreeMap<>();
     for (Map.Entry<Path, Mount> entry : mounts.entrySet()) {
       Path path = entry.getKey();
@@ -123,6 +123,10 @@ final class RootFileSystem {
       added.put(path, mount);
     }
     table.writeFile(sandboxDirectory);
+  }
+
+  void verifySubPaths(long pid) throws IOException {
+    table.verifySubPaths(pid, rootDirectory, ROOT);
   }
 
   private Path resolveTarget(Path path) {

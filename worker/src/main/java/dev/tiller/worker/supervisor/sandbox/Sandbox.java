@@ -21,6 +21,9 @@ public interface Sandbox {
   /** Writes the sandbox's files. */
   Launch prepareLaunch() throws IOException;
 
+  /** Must precede the command's start. {@code pid} has created the launch's mounts. */
+  void verifyMounts(long pid) throws IOException;
+
   /**
    * Returns the command that runs the health check in the namespaces of task-init.sh. Its standard
    * input is the sandbox's file "check". {@code execId} is unique among checks and exec commands.

@@ -2,6 +2,9 @@ package dev.tiller.worker.supervisor.sandbox;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.process.TaskCommand;
 import dev.tiller.worker.wire.ExecSettings;
@@ -12,9 +15,20 @@ import java.util.List;
 
 /** A user id and a group id. */
 public record UserIds(long userId, long groupId) {
-  /** Looks up a user of this machine. An empty name stands for the user of this process. */
+  /**
+   * Looks up "USER[:GROUP]" on this machine. With a group, a number need not be listed. An empty
+   * name stands for the user of this process.
+   */
   public static UserIds lookUpUser(String name) throws IOException {
-    return new UserIds(readId("-u", name), readId("-g", name));
+    List<String> parts = Splitter.on(':').limit(2).splitToList(name);
+    if (parts.size() == 1) {
+      return new UserIds(readId("-u", name), readId("-g", name));
+    }
+    Long userId = Longs.tryParse(parts.get(0));
+    Long groupId = Longs.tryParse(parts.get(1));
+    return new UserIds(
+        userId != null ? userId : readId("-u", parts.get(0)),
+        groupId != null ? groupId : readGroupId(parts.get(1)));
   }
 
   /** Returns the ids of a command that runs outside a container. */
@@ -27,7 +41,16 @@ public record UserIds(long userId, long groupId) {
     return lookUpUser(command.user());
   }
 
-  static void requireAllowed(ExecSettings settings, String user) throws IOException {
+  static void requireAllowedInContainer(ExecSettings settings, String user) throws IOException {
+    String name = Capabilities.removeGroup(user);
+    if (settings.getAllowedUsersList().stream()
+        .map(Capabilities::removeGroup)
+        .noneMatch(name::equals)) {
+      requireAllowed(settings, name);
+    }
+  }
+
+  private static void requireAllowed(ExecSettings settings, String user) throws IOException {
     if (!settings.getAllowedUsersList().contains(user)) {
       throw new IOException("the worker has no --allow-user=" + user);
     }
@@ -39,6 +62,11 @@ public record UserIds(long userId, long groupId) {
       Files.setAttribute(path, "unix:uid", (int) userId, NOFOLLOW_LINKS);
       Files.setAttribute(path, "unix:gid", (int) groupId, NOFOLLOW_LINKS);
     }
+  }
+
+  private static long readGroupId(String name) throws IOException {
+    String entry = Programs.runProgram(List.of("getent", "group", "--", name));
+    return Long.parseLong(Splitter.on(':').splitToList(entry).get(2));
   }
 
   private static long readId(String option, String name) throws IOException {

@@ -20,14 +20,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the directories of a task's volumes on the worker's machine. */
 public final class TaskVolumes {
   /**
    * {@code path} is absolute, or relative to the task's directory. {@code hiddenPaths} lie below
-   * {@code source}.
+   * {@code source}. With {@code subPath}, which is that source, the mount must be verified.
    */
-  public record Volume(Path source, Path path, boolean readOnly, List<Path> hiddenPaths) {}
+  public record Volume(
+      Path source,
+      Path path,
+      boolean readOnly,
+      List<Path> hiddenPaths,
+      @Nullable VolumeSubPath subPath) {
+    public Volume(Path source, Path path, boolean readOnly) {
+      this(source, path, readOnly, List.of(), null);
+    }
+
+    public Volume withPath(Path newPath) {
+      return new Volume(source, newPath, readOnly, hiddenPaths, subPath);
+    }
+  }
 
   private TaskVolumes() {}
 
@@ -38,7 +52,12 @@ public final class TaskVolumes {
         throw new IOException("invalid volume path \"%s\"".formatted(mount.getPath()));
       }
       for (InlineFile file : template.getFilesList()) {
-        if (TaskPaths.arePathsNested(VolumeMounts.normalizePath(template, mount), file.getPath())) {
+        if (TaskPaths.conflictsWithMount(
+            VolumeMounts.normalizePath(template, mount),
+            false,
+            file.getPath(),
+            true,
+            !template.getImage().isEmpty())) {
           throw new IOException(
               "volume path \"%s\" conflicts with the file \"%s\""
                   .formatted(mount.getPath(), file.getPath()));
@@ -76,18 +95,33 @@ public final class TaskVolumes {
             findsHiddenPaths ? HostPaths.getSource(declared) : Path.of(declared.getPath());
         List<Path> hiddenPaths =
             findsHiddenPaths ? HostPaths.listHiddenPaths(task, source) : List.of();
-        volumes.add(new Volume(source, path, readOnly, hiddenPaths));
+        volumes.add(new Volume(source, path, readOnly, hiddenPaths, null));
       } else {
-        volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly(), List.of()));
+        volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly()));
+      }
+      if (!mount.getSubPath().isEmpty()) {
+        volumes.add(selectSubPath(task, mount, volumes.removeLast(), findsHiddenPaths));
       }
       if (command.image().isEmpty() && !path.equals(normalizedPath)) {
         // The task's containers see the volume in the directory that all of its commands share.
-        Volume volume = volumes.getLast();
-        volumes.add(
-            new Volume(volume.source(), normalizedPath, volume.readOnly(), volume.hiddenPaths()));
+        volumes.add(volumes.getLast().withPath(normalizedPath));
       }
     }
     return volumes;
+  }
+
+  private static Volume selectSubPath(
+      TaskContext task, VolumeMount mount, Volume volume, boolean accessesDisk) throws IOException {
+    if (!accessesDisk) {
+      return new Volume(
+          volume.source().resolve(mount.getSubPath()), volume.path(), volume.readOnly());
+    }
+    VolumeSubPath subPath =
+        VolumeSubPath.resolve(
+            task, volume.source(), mount.getSubPath(), volume.readOnly(), volume.hiddenPaths());
+    List<Path> hiddenPaths =
+        volume.hiddenPaths().stream().filter(hidden -> hidden.startsWith(subPath.path())).toList();
+    return new Volume(subPath.path(), volume.path(), volume.readOnly(), hiddenPaths, subPath);
   }
 
   /**

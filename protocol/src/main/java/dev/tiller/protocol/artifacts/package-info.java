@@ -1,0 +1,5 @@
+/** Derives the kind and name of an artifact from its URL. */
+@NullMarked
+package dev.tiller.protocol.artifacts;
+
+import org.jspecify.annotations.NullMarked;
