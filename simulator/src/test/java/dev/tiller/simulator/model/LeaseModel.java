@@ -285,7 +285,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
   /** Returns the worker's opinion. */
   private boolean hasLeaseBegun(ModelState<Field> state, int task) {
     return !bounds.isDeferred()
-        || (bounds.isOldWorker() || !rules.contains(START_ONLY_UNDER_LATER_RENEWAL)
+        || ((bounds.isOldWorker() || !rules.contains(START_ONLY_UNDER_LATER_RENEWAL))
             ? state.get(LEASE_RECORD, task) != UNPLACED
             : (state.get(GRANT_LEASED_TASKS) >> task & 1) != 0);
   }
