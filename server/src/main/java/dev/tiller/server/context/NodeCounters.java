@@ -1,5 +1,7 @@
 package dev.tiller.server.context;
 
+import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.fairness.ShareMeters;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,6 +18,10 @@ public final class NodeCounters {
   public final LongAdder leaderReplacements = new LongAdder();
   public final LongAdder leaderRejections = new LongAdder();
   public final LongAdder falseRejections = new LongAdder();
+  public final MessageCounts<WorkerMessage.KindCase> messagesFromWorkers =
+      new MessageCounts<>(WorkerMessage.KindCase.class);
+  public final MessageCounts<GatewayMessage.KindCase> messagesToWorkers =
+      new MessageCounts<>(GatewayMessage.KindCase.class);
   public final ControllerCounters controller;
   public final ShareMeters shares;
 

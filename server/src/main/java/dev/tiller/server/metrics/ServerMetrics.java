@@ -1,5 +1,6 @@
 package dev.tiller.server.metrics;
 
+import dev.tiller.server.context.MessageCounts;
 import com.google.common.collect.Maps;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.decision.ControllerCounters;
@@ -295,6 +296,8 @@ public final class ServerMetrics implements AutoCloseable {
         "leader.false.rejections",
         "Leaders that were rejected as silent, and heard again within 160 ms",
         counters.falseRejections);
+    registerMessageCounts("received", counters.messagesFromWorkers);
+    registerMessageCounts("sent", counters.messagesToWorkers);
     ControllerCounters controller = counters.controller;
     registerCounter(
         "placement.conflicts",
@@ -327,6 +330,14 @@ public final class ServerMetrics implements AutoCloseable {
     registerCounter(
         "lost.tasks", "Tasks recorded as lost because their lease ran out", controller.lostTasks);
     registerCounter("expired.workers", "Workers recorded as down", controller.expiredWorkers);
+  }
+
+  private void registerMessageCounts(String direction, MessageCounts<?> counts) {
+    counts.forEachKind((kind, count) ->
+        FunctionCounter.builder("tiller.worker.messages", count, LongAdder::doubleValue)
+            .description("Messages on this server's worker connections")
+            .tags("direction", direction, "kind", formatLabel(kind))
+            .register(registry));
   }
 
   private Timer registerTimer(Stage stage) {

@@ -99,11 +99,13 @@ record WorkerListener(
 
     @Override
     public void sendToWorker(GatewayMessage message) {
+      node.getCounters().messagesToWorkers.countMessage(message.getKindCase());
       connection.sendMessage(message);
     }
 
     @Override
     public void sendInputs(GatewayMessage message, Runnable onWritten) {
+      node.getCounters().messagesToWorkers.countMessage(message.getKindCase());
       connection.sendMessage(message, onWritten);
     }
 
@@ -119,9 +121,9 @@ record WorkerListener(
 
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
-
       int frameBytes = frame.remaining();
       WorkerMessage message = WorkerMessage.parseFrom(frame);
+      node.getCounters().messagesFromWorkers.countMessage(message.getKindCase());
       if (message.hasRegistration()) {
         incarnation = message.getRegistration().getIncarnation();
       }
