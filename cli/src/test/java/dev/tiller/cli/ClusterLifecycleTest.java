@@ -77,6 +77,22 @@ class ClusterLifecycleTest {
   }
 
   @Test
+  void foundingNonVotersServeAndDoNotCountForTheQuorum() throws Exception {
+    createCluster(
+        "init", "--sites=a,b,c", "--non-voters=" + getAddress(2) + "," + getAddress(3), getAddress(1));
+    startServers(1, 2, 3);
+    waitUntilServing(1, 2, 3);
+    assertThat(cli.readJson("cluster", "status").get("servers"))
+        .extracting(server -> server.get("role").asString())
+        .containsExactly("leader", "non_voter", "non_voter");
+    assertThat(clusterDirectory.resolve("server-3/server.yaml")).content().containsPattern("site: \"?c");
+
+    processes.stopProcesses(List.of("first-2", "first-3"));
+    submitJob("alone");
+    assertThat(listJobNames()).containsExactly("alone");
+  }
+
+  @Test
   void writesSurviveMembershipChangesAndRecovery() throws Exception {
     createCluster("init", "--max-lease=2h", getAddress(1), getAddress(2), getAddress(3));
     startServers(1, 2, 3);

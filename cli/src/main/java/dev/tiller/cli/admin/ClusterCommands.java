@@ -1,5 +1,6 @@
 package dev.tiller.cli.admin;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
@@ -81,15 +82,27 @@ public final class ClusterCommands {
         description = "The site of each server, in the order of the addresses, such as a,a,b,b,c.")
     List<String> sites = new ArrayList<>();
 
+    @Option(
+        names = "--non-voters",
+        split = ",",
+        paramLabel = "ADDRESS",
+        description = "Further servers, which plan and serve but do not vote. They follow the voters.")
+    List<String> nonVoterAddresses = new ArrayList<>();
+
     List<Member> parseMembers() {
-      if (!sites.isEmpty() && sites.size() != addresses.size()) {
+      List<String> allAddresses =
+          Stream.concat(addresses.stream(), nonVoterAddresses.stream()).toList();
+      if (!sites.isEmpty() && sites.size() != allAddresses.size()) {
         throw new CommandException(
             "--sites has %d values for %d servers; give one for each"
-                .formatted(sites.size(), addresses.size()));
+                .formatted(sites.size(), allAddresses.size()));
       }
       sites.forEach(ClusterCommands::checkSite);
-      return IntStream.range(0, addresses.size())
-          .mapToObj(index -> ServerPorts.parseVoter(index + 1, addresses.get(index)))
+      return IntStream.range(0, allAddresses.size())
+          .mapToObj(index ->
+              ServerPorts.parseVoter(index + 1, allAddresses.get(index)).toBuilder()
+                  .setVoter(index < addresses.size())
+                  .build())
           .toList();
     }
   }
