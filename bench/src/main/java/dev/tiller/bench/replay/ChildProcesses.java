@@ -1,5 +1,6 @@
 package dev.tiller.bench.replay;
 
+import java.util.stream.Stream;
 import com.google.common.net.HostAndPort;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.ProcessGroup;
@@ -40,7 +41,7 @@ final class ChildProcesses implements AutoCloseable {
             name,
             command
                 .withExtraJvmFlags(
-                    jvmFlags.stream().map(flag -> flag.replace("{name}", name)).toList())
+                    Stream.concat(command.extraJvmFlags().stream(), jvmFlags.stream()).map(flag -> flag.replace("{name}", name)).toList())
                 .appendArguments(List.of(getPortFile(name).toString())));
     signalledNames.remove(name);
     monitor.watchProcess(name, process.toHandle());

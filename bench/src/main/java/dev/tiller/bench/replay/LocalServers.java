@@ -30,6 +30,7 @@ final class LocalServers {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterFiles files;
+  private final int serverCount;
   private final ChildProcesses processes;
   private final ClusterFaults clusterFaults;
   private final ControlClient control;
@@ -49,6 +50,7 @@ final class LocalServers {
     this.qualifyJobName = qualifyJobName;
     this.linkDelayNanos = linkDelayNanos;
     this.files = files;
+    this.serverCount = ServerConfig.loadConfig(files.getConfigFile(1)).members().size();
     this.processes = processes;
     this.control = control;
     this.jvmFlags = jvmFlags;
@@ -68,7 +70,7 @@ final class LocalServers {
                 configFile,
                 Files.createDirectories(getMarkDirectory(serverId)).toString(),
                 String.valueOf(linkDelayNanos))
-            .withCommandPrefix(PrivateNetwork.createServerPrefix(serverId)),
+            .withCommandPrefix(PrivateNetwork.createServerPrefix(serverId)).shareMemory(serverCount),
         jvmFlags);
   }
 

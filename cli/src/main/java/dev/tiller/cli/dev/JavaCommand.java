@@ -1,5 +1,6 @@
 package dev.tiller.cli.dev;
 
+import java.util.stream.Stream;
 import com.google.common.collect.ImmutableList;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,9 @@ public record JavaCommand(
   /** Ends a child process even if this process gets SIGKILL. */
   static final List<String> PARENT_DEATH_PREFIX = List.of("setpriv", "--pdeathsig", "TERM");
 
+  /** As in {@code conf/server.options}. */
+  private static final double SERVER_HEAP_PERCENT = 75;
+
   public static JavaCommand of(JvmProfile profile, String mainClass, String... arguments) {
     return new JavaCommand(List.of(), profile, List.of(), mainClass, List.of(arguments));
   }
@@ -35,6 +39,12 @@ public record JavaCommand(
 
   public JavaCommand withExtraJvmFlags(List<String> flags) {
     return new JavaCommand(commandPrefix, profile, flags, mainClass, arguments);
+  }
+
+  /** Divides the heap's share of the machine's memory among {@code serverCount} servers. */
+  public JavaCommand shareMemory(int serverCount) {
+    String flag = "-XX:MaxRAMPercentage=" + SERVER_HEAP_PERCENT / serverCount;
+    return withExtraJvmFlags(Stream.concat(Stream.of(flag), extraJvmFlags.stream()).toList());
   }
 
   public JavaCommand appendArguments(List<String> moreArguments) {
