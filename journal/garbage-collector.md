@@ -1,5 +1,7 @@
 # The garbage collector
 
+The present limit of the heap, its growth and the pause goal are in [heap-size.md](heap-size.md).
+
 ## Problem
 
 A follower allocates about 100 MB/s under the wave, mostly path copies of the immutable state. A pause
