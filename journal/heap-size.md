@@ -45,7 +45,7 @@ It is the only way that was found to stay below 50 ms. But it slows the thread t
 
 | | G1 | Shenandoah |
 |---|---|---|
-| `tiller-bench loop --scale 0.1`, CPU µs to decide a change; three alternate runs on a busy machine | LOOPG | LOOPS |
+| `tiller-bench loop --scale 0.1`, CPU µs to decide a change; three alternate runs on a busy machine | 408, 386, 415 | 462, 487, 432 |
 | `mixed-wave` at 2,000 changes a second, on all five servers, one run each: p50, p99, max | 31, 134, 476 | 32, 136, 421 |
 | The leader's replica thread in those runs, cores | 0.66 | 0.76 |
 
