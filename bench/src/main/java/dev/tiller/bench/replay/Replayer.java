@@ -1,5 +1,6 @@
 package dev.tiller.bench.replay;
 
+import dev.tiller.bench.history.WorkerRecord;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tiller.bench.check.Expectation;
@@ -135,17 +136,16 @@ final class Replayer implements AutoCloseable {
   }
 
   private void runSetup() throws IOException, InterruptedException {
-    boolean workersJoining = false;
+    List<WorkerRecord> joining = new ArrayList<>();
     for (Trace.Line line : trace.selectPhase(Phase.SETUP)) {
       boolean addsWorkers = line.event() instanceof TraceEvent.AddWorkers;
-      if (workersJoining && !addsWorkers) {
-        fleets.awaitWorkers();
+      if (!joining.isEmpty() && !addsWorkers) {
+        joinWorkers(joining);
       } else if (addsWorkers || line.event() instanceof TraceEvent.Fault) {
         sender.awaitResponses();
       }
-      workersJoining = addsWorkers;
       switch (line.event()) {
-        case TraceEvent.AddWorkers group -> addWorkers(group);
+        case TraceEvent.AddWorkers group -> joining.addAll(history.addWorkers(group, clock.readMicros()));
         case TraceEvent.JobEvent event -> {
           submitRequest(line.index(), event, clock.readMicros());
           // Setup has no schedule, so the main window limits its rate.
@@ -162,8 +162,8 @@ final class Replayer implements AutoCloseable {
             TraceEvent.Readers _ -> {}
       }
     }
-    if (workersJoining) {
-      fleets.awaitWorkers();
+    if (!joining.isEmpty()) {
+      joinWorkers(joining);
     }
     sender.awaitResponses();
     awaitSettled(false);
@@ -236,8 +236,13 @@ final class Replayer implements AutoCloseable {
     sender.submitRequest(request, history.getJob(event.jobId()).condition);
   }
 
-  private void addWorkers(TraceEvent.AddWorkers group) throws IOException, InterruptedException {
-    fleets.addWorkers(history.addWorkers(group, clock.readMicros()));
+  /** Starts all {@code workers} at once, waits until they are ready, and clears the list. */
+  private void joinWorkers(List<WorkerRecord> workers) throws IOException, InterruptedException {
+    long startUs = clock.readMicros();
+    fleets.addWorkers(workers);
+    fleets.awaitWorkers();
+    logger.info("joined: workers={} duration_ms={}", workers.size(), (clock.readMicros() - startUs) / 1_000);
+    workers.clear();
   }
 
   /** Waits until every slot is as the last change says, or nothing more happens. */
