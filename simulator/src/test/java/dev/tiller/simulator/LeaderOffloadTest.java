@@ -71,6 +71,42 @@ class LeaderOffloadTest extends DirectedTest {
     assertThat(machine.getAgent().getPrimaryServerId()).isNotIn(0, cluster.findLeader().id);
   }
 
+  /** N1160. The leader needs no forwarding, so under load it answers hedged reports first. */
+  @Test
+  void workerMovesFromASlowPrimaryToAFollowerAlthoughTheLeaderAnswersFirst() {
+    startCluster(5, WORKER_COUNT);
+    cluster.runFor(200 * SECOND);
+    int leaderId = cluster.findLeader().id;
+    Machine machine =
+        cluster.machines.stream()
+            .filter(other -> other.getAgent().listStandbyServerIds().contains(leaderId))
+            .findFirst()
+            .orElseThrow();
+    int primaryId = machine.getAgent().getPrimaryServerId();
+    int standbyId = machine.getAgent().listStandbyServerIds().getFirst();
+    Runnable healPrimary = delayMessages(machine, primaryId, 200 * MILLISECOND);
+    Runnable healStandby = delayMessages(machine, standbyId, 20 * MILLISECOND);
+
+    execute(Jobs.putJob(setCpu(Jobs.createSystemJob("everywhere"), 1)));
+    cluster.runUntil(
+        "the worker moves", SECOND, () -> machine.getAgent().getPrimaryServerId() != primaryId);
+
+    assertThat(machine.getAgent().getPrimaryServerId()).isEqualTo(standbyId).isNotEqualTo(leaderId);
+    healPrimary.run();
+    healStandby.run();
+  }
+
+  private Runnable delayMessages(Machine machine, int serverId, long delayNanos) {
+    return faults.degradeTraffic(
+        List.of(machine.hostId),
+        cluster.servers.stream()
+            .filter(server -> server.id == serverId)
+            .map(server -> server.hostId)
+            .toList(),
+        0,
+        delayNanos);
+  }
+
   /** Delays one worker's messages to the followers until the leader has answered a report. */
   private Machine moveWorkerToLeader() {
     startCluster(3, WORKER_COUNT);

@@ -524,7 +524,7 @@ public final class Agent {
     private void recordInputs(GatewayLink link, TaskInputs received) {
       boolean isFirstAnswer = received.getTaskIdsList().stream().anyMatch(inputs::isAwaitingInputs);
       inputs.recordInputs(received, links.isPrimary(link));
-      if (isFirstAnswer) {
+      if (isFirstAnswer && links.mayWinRace(link)) {
         links.recordFirstAnswer(link);
       }
       reconcileTasks();

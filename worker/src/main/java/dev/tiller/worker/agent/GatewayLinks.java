@@ -292,6 +292,16 @@ final class GatewayLinks {
     standbys.startProbe(/* prefersTrusted= */ overdueGrantCount % 2 == 1);
   }
 
+  /**
+   * The leader usually answers a hedged request first, which shows no fault of the primary. So it
+   * takes part only if no other standby can take over.
+   */
+  boolean mayWinRace(GatewayLink link) {
+    return link == primary
+        || !link.prefersStandby()
+        || standbys.countLinks(other -> other.canTakeOver() && !other.prefersStandby()) == 0;
+  }
+
   /** Makes {@code link} primary if it is a standby that has answered a request before the rest. */
   void recordFirstAnswer(GatewayLink link) {
     if (link != primary && primary != null && standbys.contains(link) && link.canTakeOver()) {

@@ -35,6 +35,9 @@ final class RequestHedger {
   private long answeredReportId;
   private int answeringServerId;
 
+  /** The latest report that a link has answered which may become primary by that. */
+  private long decidedReportId;
+
   // One message of reports at a time measures the latency. 0 if none does.
   private long timedReportId;
   private long timedSentNanos;
@@ -84,6 +87,7 @@ final class RequestHedger {
             .orElse(null);
     requests.clear();
     answeredReportId = lastReportId;
+    decidedReportId = lastReportId;
     timedReportId = 0;
     resend.run();
     if (oldest != null && links.getPrimaryServerId() != answeringServerId) {
@@ -94,16 +98,22 @@ final class RequestHedger {
   }
 
   void recordReportsApplied(GatewayLink link, long requestId) {
-    if (requestId <= answeredReportId) {
-      return;
+    if (requestId > answeredReportId) {
+      recordAnswer(link, requestId);
     }
+    if (requestId > decidedReportId && links.mayWinRace(link)) {
+      decidedReportId = requestId;
+      links.recordFirstAnswer(link);
+    }
+  }
+
+  private void recordAnswer(GatewayLink link, long requestId) {
     answeredReportId = requestId;
     answeringServerId = link.getServerId();
     if (timedReportId != 0 && requestId >= timedReportId) {
       timedReportId = 0;
       recordLatency(loop.readNanos() - (links.isPrimary(link) ? timedSentNanos : timedHedgedNanos));
     }
-    links.recordFirstAnswer(link);
   }
 
   /**
