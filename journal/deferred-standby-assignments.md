@@ -18,7 +18,7 @@ after which the worker requests the launch. Without a fault, two of three assign
 | **Defer only an assignment whose launches would be withheld, and count the delay toward the worker's timeout** | No start waits longer than before |
 
 A standby waits 40 to 50 ms. If its state then shows a report of each new task, and the end of each stopped one, it sends nothing. Otherwise it sends what it used to, with the delay.
-A stop alone, and any small launch, still goes out on every connection at once.
+Any small launch still goes out on every connection at once. So did a stop alone, and the delay was fixed, [until both were counted](cost-of-workers.md).
 
 ## Cost
 

@@ -28,7 +28,7 @@ Nothing is refused or redirected, so other clients and load balancers work as be
 
 [At full size](gateway-shards.md#at-full-size) the leader's HTTP fell from 410 and 486 ms a second to 57, 235 and 47. Its loops for workers fell only from about 900, with the gateway thread, to 580 to 710.
 So it probably still had over half of its primaries 15 s after the setup; I did not count them. The setup overloads the cluster, every late report goes to the standbys too, and the leader often answers first (N980).
-Such a worker then stayed for 20 to 60 s. It now stays for 5 s, which only the simulator has tested.
+Such a worker then stayed for 20 to 60 s. It now stays for 5 s, which was not enough on real machines; see [cost-of-workers.md](cost-of-workers.md#the-leaders-workers).
 
 ## Cost
 

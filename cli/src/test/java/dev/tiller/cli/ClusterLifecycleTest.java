@@ -79,13 +79,18 @@ class ClusterLifecycleTest {
   @Test
   void foundingNonVotersServeAndDoNotCountForTheQuorum() throws Exception {
     createCluster(
-        "init", "--sites=a,b,c", "--non-voters=" + getAddress(2) + "," + getAddress(3), getAddress(1));
+        "init",
+        "--sites=a,b,c",
+        "--non-voters=" + getAddress(2) + "," + getAddress(3),
+        getAddress(1));
     startServers(1, 2, 3);
     waitUntilServing(1, 2, 3);
     assertThat(cli.readJson("cluster", "status").get("servers"))
         .extracting(server -> server.get("role").asString())
         .containsExactly("leader", "non_voter", "non_voter");
-    assertThat(clusterDirectory.resolve("server-3/server.yaml")).content().containsPattern("site: \"?c");
+    assertThat(clusterDirectory.resolve("server-3/server.yaml"))
+        .content()
+        .containsPattern("site: \"?c");
 
     processes.stopProcesses(List.of("first-2", "first-3"));
     submitJob("alone");

@@ -277,7 +277,10 @@ public final class TillerServer implements AutoCloseable {
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
     PeriodicTasks.scheduleTask(
-        heapTimer, new HeapSizer(Runtime.getRuntime().maxMemory()), HeapSizer.CHECK_INTERVAL, e -> handleFailure("heap thread", e));
+        heapTimer,
+        new HeapSizer(Runtime.getRuntime().maxMemory()),
+        HeapSizer.CHECK_INTERVAL,
+        e -> handleFailure("heap thread", e));
     Member self = config.getSelf();
     HttpApiServer startedHttpServer =
         HttpApiServer.start(

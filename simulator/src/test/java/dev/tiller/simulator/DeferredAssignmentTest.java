@@ -43,6 +43,16 @@ class DeferredAssignmentTest extends DirectedTest {
   }
 
   @Test
+  void promptStopCostsNoMessageOnAStandby() {
+    runJob(createLargeJob());
+
+    execute(Jobs.stopJob("large", false));
+    cluster.runFor(SECOND);
+
+    assertThat(assignments).filteredOn(sent -> sent.getStoppingTaskIdsCount() > 0).hasSize(1);
+  }
+
+  @Test
   void replacementBehindASilentPrimaryWaitsForOneTimeoutOnly() {
     runJob(createLargeJob());
     Server primary =

@@ -1,6 +1,5 @@
 package dev.tiller.bench.replay;
 
-import java.util.stream.Stream;
 import com.google.common.net.HostAndPort;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.ProcessGroup;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The servers and fleets that a run starts. Each publishes its control port in a file. */
 final class ChildProcesses implements AutoCloseable {
@@ -41,7 +41,9 @@ final class ChildProcesses implements AutoCloseable {
             name,
             command
                 .withExtraJvmFlags(
-                    Stream.concat(command.extraJvmFlags().stream(), jvmFlags.stream()).map(flag -> flag.replace("{name}", name)).toList())
+                    Stream.concat(command.extraJvmFlags().stream(), jvmFlags.stream())
+                        .map(flag -> flag.replace("{name}", name))
+                        .toList())
                 .appendArguments(List.of(getPortFile(name).toString())));
     signalledNames.remove(name);
     monitor.watchProcess(name, process.toHandle());

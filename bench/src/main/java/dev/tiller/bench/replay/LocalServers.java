@@ -70,7 +70,8 @@ final class LocalServers {
                 configFile,
                 Files.createDirectories(getMarkDirectory(serverId)).toString(),
                 String.valueOf(linkDelayNanos))
-            .withCommandPrefix(PrivateNetwork.createServerPrefix(serverId)).shareMemory(serverCount),
+            .withCommandPrefix(PrivateNetwork.createServerPrefix(serverId))
+            .shareMemory(serverCount),
         jvmFlags);
   }
 

@@ -1,6 +1,5 @@
 package dev.tiller.bench.replay;
 
-import dev.tiller.bench.history.WorkerRecord;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tiller.bench.check.Expectation;
@@ -8,6 +7,7 @@ import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.RequestRecord;
+import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.report.ClientCounts;
 import dev.tiller.bench.report.FloodCounts;
 import dev.tiller.bench.report.Measurements;
@@ -145,7 +145,8 @@ final class Replayer implements AutoCloseable {
         sender.awaitResponses();
       }
       switch (line.event()) {
-        case TraceEvent.AddWorkers group -> joining.addAll(history.addWorkers(group, clock.readMicros()));
+        case TraceEvent.AddWorkers group ->
+            joining.addAll(history.addWorkers(group, clock.readMicros()));
         case TraceEvent.JobEvent event -> {
           submitRequest(line.index(), event, clock.readMicros());
           // Setup has no schedule, so the main window limits its rate.
@@ -241,7 +242,10 @@ final class Replayer implements AutoCloseable {
     long startUs = clock.readMicros();
     fleets.addWorkers(workers);
     fleets.awaitWorkers();
-    logger.info("joined: workers={} duration_ms={}", workers.size(), (clock.readMicros() - startUs) / 1_000);
+    logger.info(
+        "joined: workers={} duration_ms={}",
+        workers.size(),
+        (clock.readMicros() - startUs) / 1_000);
     workers.clear();
   }
 

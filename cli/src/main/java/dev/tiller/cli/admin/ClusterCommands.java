@@ -1,6 +1,5 @@
 package dev.tiller.cli.admin;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
@@ -41,6 +40,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,7 +86,8 @@ public final class ClusterCommands {
         names = "--non-voters",
         split = ",",
         paramLabel = "ADDRESS",
-        description = "Further servers, which plan and serve but do not vote. They follow the voters.")
+        description =
+            "Further servers, which plan and serve but do not vote. They follow the voters.")
     List<String> nonVoterAddresses = new ArrayList<>();
 
     List<Member> parseMembers() {

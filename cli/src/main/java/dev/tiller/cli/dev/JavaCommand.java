@@ -1,9 +1,9 @@
 package dev.tiller.cli.dev;
 
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableList;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The command line of a child JVM that has this JVM's executable and class path.

@@ -122,7 +122,10 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts or restarts a server, without waiting until it serves. */
   public Process startServer(int serverId) throws IOException {
     return processes.startProcess(
-        getProcessName(serverId), launcher.createCommand(serverId, files.getConfigFile(serverId)).shareMemory(members.size()));
+        getProcessName(serverId),
+        launcher
+            .createCommand(serverId, files.getConfigFile(serverId))
+            .shareMemory(members.size()));
   }
 
   /** Sends SIGKILL and waits for the exit. */

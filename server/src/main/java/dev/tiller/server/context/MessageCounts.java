@@ -12,7 +12,8 @@ public final class MessageCounts<K extends Enum<K>> {
   private final Map<K, LongAdder> countsByKind;
 
   MessageCounts(Class<K> kindClass) {
-    countsByKind = Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(kindClass), _ -> new LongAdder()));
+    countsByKind =
+        Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(kindClass), _ -> new LongAdder()));
   }
 
   public void countMessage(K kind) {

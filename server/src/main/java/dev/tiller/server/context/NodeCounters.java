@@ -1,9 +1,9 @@
 package dev.tiller.server.context;
 
-import dev.tiller.protocol.wire.GatewayMessage;
-import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.fairness.ShareMeters;
+import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.WorkerMessage;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what one server has done since it started. Read by any thread. */

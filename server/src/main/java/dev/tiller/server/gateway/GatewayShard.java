@@ -447,9 +447,10 @@ final class GatewayShard {
     Session session = index.findSession(change.workerId());
     WorkerState worker = session == null ? null : session.findWorker(state);
     if (session != null && worker != null) {
-      if (change.urgency() == Urgency.PRIMARY && !session.primary) {
-        deferredChanges.deferChange(session, change, host.readNanos());
-      } else {
+      if (change.urgency() == Urgency.PRIMARY) {
+        deferredChanges.addChange(session, change, host.readNanos());
+      }
+      if (change.urgency() != Urgency.PRIMARY || session.primary) {
         session.assignments.sendIfUrgent(
             state, worker, change.urgency() == Urgency.NONE ? worker : change.old());
       }

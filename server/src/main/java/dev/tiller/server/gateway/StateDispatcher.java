@@ -40,7 +40,7 @@ final class StateDispatcher {
 
   private void dispatchChange(int workerId, @Nullable WorkerState old) {
     WorkerState current = state.findWorker(workerId);
-    var change = new WorkerChange(workerId, old, current, Urgency.ALL);
+    var change = new WorkerChange(workerId, old, current, Urgency.ALL, 0);
     if (old == null
         || current == null
         || change.revokesKey()
@@ -59,8 +59,9 @@ final class StateDispatcher {
       shard.queueChange(change);
       return;
     }
-    Urgency urgency = WorkerChange.findUrgency(state, old, current);
-    shard.queueChange(new WorkerChange(workerId, old, current, urgency));
+    WorkerChange compared = WorkerChange.compareStates(state, old, current);
+    shard.queueChange(compared);
+    Urgency urgency = compared.urgency();
     if (urgency == Urgency.ALL || (urgency == Urgency.PRIMARY && session.primary)) {
       urgentIndexes.set(index);
     }

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,41 +12,50 @@ import org.jspecify.annotations.Nullable;
  *
  * @param old null if the worker is new
  * @param current null if it was removed
+ * @param promptTaskId a new task that waits for no predecessor, or 0
  */
 record WorkerChange(
-    int workerId, @Nullable WorkerState old, @Nullable WorkerState current, Urgency urgency) {
+    int workerId,
+    @Nullable WorkerState old,
+    @Nullable WorkerState current,
+    Urgency urgency,
+    long promptTaskId) {
   /** Which of the worker's connections must carry the change at once. */
   enum Urgency {
     /** It starts and stops no task. */
     NONE,
-    /** It starts only tasks whose launches a standby would withhold. */
+    /** It stops or starts tasks, but a standby would withhold every launch. */
     PRIMARY,
     ALL
   }
 
-  static Urgency findUrgency(ClusterState state, WorkerState old, WorkerState current) {
+  static WorkerChange compareStates(ClusterState state, WorkerState old, WorkerState current) {
     var finder =
         new Object() {
-          boolean hasStop;
-          boolean hasLargeLaunch;
+          boolean hasDeferrableOrder;
           boolean hasOtherTask;
+          long promptTaskId;
         };
     current.forEachChangedTask(
         old,
         (taskId, jobName, oldSlot, newSlot) -> {
           Task task = Slots.findTask(newSlot, taskId);
           if (oldSlot != null || task == null) {
-            finder.hasStop |= AssignmentSender.isOrder(taskId, oldSlot, newSlot);
+            finder.hasDeferrableOrder |= AssignmentSender.isOrder(taskId, oldSlot, newSlot);
           } else if (!Slots.isStarted(task) && Launches.isLarge(state, jobName, task)) {
-            finder.hasLargeLaunch = true;
+            finder.hasDeferrableOrder = true;
+            if (Objects.requireNonNull(newSlot).getPredecessorsCount() == 0) {
+              finder.promptTaskId = taskId;
+            }
           } else {
             finder.hasOtherTask = true;
           }
         });
-    if (finder.hasLargeLaunch && !finder.hasOtherTask) {
-      return Urgency.PRIMARY;
-    }
-    return finder.hasOtherTask || finder.hasStop ? Urgency.ALL : Urgency.NONE;
+    Urgency urgency =
+        finder.hasOtherTask
+            ? Urgency.ALL
+            : finder.hasDeferrableOrder ? Urgency.PRIMARY : Urgency.NONE;
+    return new WorkerChange(current.id(), old, current, urgency, finder.promptTaskId);
   }
 
   boolean changesResponsiveness() {

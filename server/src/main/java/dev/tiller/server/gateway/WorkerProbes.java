@@ -218,8 +218,13 @@ final class WorkerProbes {
 
   private static boolean isUnconfirmed(ClusterState state, SentLaunch launch) {
     WorkerState worker = state.findWorker(launch.session().indexedWorkerId);
-    AssignedSlot assigned = worker == null ? null : worker.findSlotOfTask(launch.taskId());
-    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), launch.taskId());
+    return worker != null && isUnreported(worker, launch.taskId());
+  }
+
+  /** Returns whether the task is live, and has no recorded report. */
+  static boolean isUnreported(WorkerState worker, long taskId) {
+    AssignedSlot assigned = worker.findSlotOfTask(taskId);
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
     return task != null && !Slots.isStarted(task) && task.getReportNumber() == 0;
   }
 

@@ -67,7 +67,8 @@ public final class HeapSizer implements Runnable {
             countPauses("G1 Concurrent GC") / 2,
             heapBytes,
             heapBytes - runtime.freeMemory());
-    if (updateFreeRatio(sample) && heapBytes < runtime.maxMemory() * MAX_PREFAULTED_SHARE_OF_LIMIT) {
+    if (updateFreeRatio(sample)
+        && heapBytes < runtime.maxMemory() * MAX_PREFAULTED_SHARE_OF_LIMIT) {
       prefaulter.prefaultIfGrown();
     }
   }

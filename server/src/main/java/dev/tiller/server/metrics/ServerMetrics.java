@@ -1,6 +1,5 @@
 package dev.tiller.server.metrics;
 
-import dev.tiller.server.context.MessageCounts;
 import com.google.common.collect.Maps;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.decision.ControllerCounters;
@@ -8,6 +7,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.context.MessageCounts;
 import dev.tiller.server.context.NodeCounters;
 import dev.tiller.server.context.NodeStatus;
 import dev.tiller.server.context.ServerEnvironment.Component;

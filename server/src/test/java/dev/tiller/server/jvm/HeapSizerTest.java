@@ -52,7 +52,9 @@ class HeapSizerTest {
 
     assertThat(runCycle(preferredCount, 3 * GIB)).isEqualTo(20);
     assertThat(runCycle(preferredCount / 4, 3 * GIB)).as("2 GiB of 6").isEqualTo(67);
-    assertThat(runCycle(preferredCount / 4, 6 * GIB)).as("measured before the growth").isEqualTo(20);
+    assertThat(runCycle(preferredCount / 4, 6 * GIB))
+        .as("measured before the growth")
+        .isEqualTo(20);
     assertThat(runCycle(preferredCount, 6 * GIB)).isEqualTo(20);
   }
 
