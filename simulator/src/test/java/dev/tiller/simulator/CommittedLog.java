@@ -8,6 +8,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.scrub.ApplyComparison;
+import dev.tiller.core.state.scrub.MergeComparison;
 import dev.tiller.server.log.driver.CommittedEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -36,6 +37,7 @@ final class CommittedLog {
   private final Set<Long> leaderTerms = new HashSet<>();
   private final List<Observer> observers = new ArrayList<>();
   private final Long2LongMap digestsBySequence = new Long2LongOpenHashMap();
+  private final MergeComparison merges = new MergeComparison();
   private final List<String> rejectionReasons = new ArrayList<>();
   private ClusterState state = ClusterState.EMPTY;
   private long lastTerm;
@@ -168,6 +170,10 @@ final class CommittedLog {
     events.recordHistory(Arrays.hashCode(bytes));
     switch (outcome) {
       case EntryApplier.Applied(ClusterState after, Entry entry) -> {
+        String difference = merges.addEntry(before, entry, after);
+        if (difference != null) {
+          throw new Violation("P4: a merged run differs from serial apply: %s", difference);
+        }
         digestsBySequence.put(after.getSequence(), after.getDigest());
         steps.put(index, new Step(entry, before, after));
         lastTaskId = Math.max(lastTaskId, after.getLastTaskId());

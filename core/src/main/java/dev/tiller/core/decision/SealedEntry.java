@@ -25,6 +25,12 @@ public final class SealedEntry {
     this.sharedOffset = sharedOffset;
   }
 
+  /** Returns a replacement of this entry that has {@code Entry.confirmed_sequence}. */
+  public SealedEntry withConfirmedSequence(long sequence) {
+    return new SealedEntry(
+        draft.toBuilder().setConfirmedSequence(sequence).build(), hashes, sharedOffset);
+  }
+
   /** Returns the entry with provisional digests. */
   public Entry getDraft() {
     return draft;

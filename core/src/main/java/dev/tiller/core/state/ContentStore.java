@@ -6,10 +6,12 @@ import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.collections.HashTrie;
+import dev.tiller.core.state.collections.ListMapper;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -122,10 +124,18 @@ public final class ContentStore {
 
   /** Returns the chunks that {@code change} needs and this store lacks, from {@code source}. */
   public List<Content> copyMissing(ContentChange change, ContentStore source) {
-    return change.addedIds().stream()
-        .filter(id -> chunks.get(id) == null && !change.suppliedChunks().containsKey(id))
-        .map(id -> id.toContent(source.getData(id)))
-        .toList();
+    return listMissingIds(change).stream().map(id -> id.toContent(source.getData(id))).toList();
+  }
+
+  /** Returns the ids that {@code change} adds, and that neither it nor this store supplies. */
+  public List<ContentId> listMissingIds(ContentChange change) {
+    List<ContentId> missingIds = new ArrayList<>(0);
+    for (ContentId id : change.addedIds()) {
+      if (!change.suppliedChunks().containsKey(id) && chunks.get(id) == null) {
+        missingIds.add(id);
+      }
+    }
+    return missingIds;
   }
 
   /** {@code change} must supply each chunk that it adds and this store lacks. */
@@ -133,27 +143,71 @@ public final class ContentStore {
     if (change.isEmpty()) {
       return this;
     }
-    HashTrie<ContentId, Chunk> updated = chunks;
-    long newByteCount = byteCount;
-    for (ContentId id : change.addedIds()) {
-      Chunk chunk = updated.get(id);
+    var editor = new Editor(this);
+    change.addedIds().forEach(id -> editor.addReference(id, change));
+    change.removedIds().forEach(editor::removeReference);
+    return new ContentStore(editor.chunks, editor.byteCount);
+  }
+
+  /** The same for changes of different jobs, in any order: all additions precede the removals. */
+  public ContentStore applyChanges(List<ContentChange> changes, ListMapper mapper) {
+    List<List<Consumer<Editor>>> editsByPartition = new ArrayList<>();
+    for (int index = 0; index < HashTrie.PARTITION_COUNT; index++) {
+      editsByPartition.add(new ArrayList<>());
+    }
+    for (ContentChange change : changes) {
+      for (ContentId id : change.addedIds()) {
+        editsByPartition
+            .get(chunks.getPartitionIndex(id))
+            .add(editor -> editor.addReference(id, change));
+      }
+    }
+    for (ContentChange change : changes) {
+      for (ContentId id : change.removedIds()) {
+        editsByPartition.get(chunks.getPartitionIndex(id)).add(editor -> editor.removeReference(id));
+      }
+    }
+    List<Editor> editors =
+        mapper.mapAll(
+            editsByPartition,
+            edits -> {
+              var editor = new Editor(this);
+              edits.forEach(edit -> edit.accept(editor));
+              return editor;
+            });
+    return new ContentStore(
+        chunks.replacePartitions(editors.stream().map(editor -> editor.chunks).toList()),
+        byteCount + editors.stream().mapToLong(editor -> editor.byteCount - byteCount).sum());
+  }
+
+  private static final class Editor {
+    HashTrie<ContentId, Chunk> chunks;
+    long byteCount;
+
+    Editor(ContentStore store) {
+      chunks = store.chunks;
+      byteCount = store.byteCount;
+    }
+
+    void addReference(ContentId id, ContentChange change) {
+      Chunk chunk = chunks.get(id);
       if (chunk == null) {
         chunk = change.suppliedChunks().get(id);
         if (chunk == null) {
           throw new InvariantViolationException("content=%s is missing or has another hash", id);
         }
-        newByteCount += chunk.bytes.length;
+        byteCount += chunk.bytes.length;
       }
-      updated = updated.with(id, chunk.addJobs(1));
+      chunks = chunks.with(id, chunk.addJobs(1));
     }
-    for (ContentId id : change.removedIds()) {
-      Chunk chunk = updated.get(id);
+
+    void removeReference(ContentId id) {
+      Chunk chunk = chunks.get(id);
       if (chunk != null) {
-        updated = updated.with(id, chunk.jobCount > 1 ? chunk.addJobs(-1) : null);
-        newByteCount -= chunk.jobCount > 1 ? 0 : chunk.bytes.length;
+        chunks = chunks.with(id, chunk.jobCount > 1 ? chunk.addJobs(-1) : null);
+        byteCount -= chunk.jobCount > 1 ? 0 : chunk.bytes.length;
       }
     }
-    return new ContentStore(updated, newByteCount);
   }
 
   /** Returns whether the store holds exactly the chunks of {@code jobs}, undamaged. */

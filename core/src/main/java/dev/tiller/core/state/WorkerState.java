@@ -378,6 +378,10 @@ public final class WorkerState {
     return new WorkerState(newWorker, null, tasks, ports, slotCount, sequence, usage());
   }
 
+  public WorkerState withAssignmentVersion(long sequence) {
+    return new WorkerState(worker, this, tasks, ports, slotCount, sequence, usage());
+  }
+
   /** Returns whether {@link #slots} has the very object {@code slot}. */
   public boolean hasSlot(@Nullable Slot slot) {
     long taskId = getNewestTaskId(slot);

@@ -39,6 +39,7 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.ApplyComparison;
+import dev.tiller.core.state.scrub.MergeComparison;
 import dev.tiller.core.state.scrub.Scrubber;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class ControllerFixture {
   Controller controller;
   ProposedState proposed;
   private ClusterState applied;
+  private final MergeComparison merges = new MergeComparison();
   private long term;
   private final int featureLevel;
   private long wallOffsetMillis;
@@ -299,6 +301,7 @@ public final class ControllerFixture {
     assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);
     var parsedEntries = List.of(((EntryApplier.Applied) outcome).entry());
     assertThat(ApplyComparison.findDifference(applied, parsedEntries)).isNull();
+    assertThat(merges.addEntry(applied, parsedEntries.getFirst(), outcome.state())).isNull();
     long lastTaskId = applied.getLastTaskId();
     createdTaskCount +=
         parsedEntries.getFirst().getTransactionsList().stream()

@@ -63,6 +63,7 @@ public final class Leadership {
   private final NodeContext context;
   private final PeerTable peers;
   private final long epoch;
+  private final Supplier<ClusterState> published;
   private final ProposedState proposed;
   private final CaughtUpPlanners planners;
   private final Controller controller;
@@ -80,8 +81,10 @@ public final class Leadership {
   private long proposedNanos;
   private boolean ended;
 
+  /** {@code published} supplies the latest state that another replica has computed too. */
   public Leadership(
-      NodeContext context, PeerTable peers, long term, long epoch, ClusterState applied) {
+      NodeContext context, PeerTable peers, long term, long epoch, ClusterState applied, Supplier<ClusterState> published) {
+    this.published = published;
     this.context = context;
     this.epoch = epoch;
     this.peers = peers;
@@ -333,7 +336,7 @@ public final class Leadership {
     proposedNanos = context.readNanos();
     int byteCount = proposed.getEntryBytes();
     commandRounds.recordProposal();
-    SealedEntry sealed = proposed.sealDraft();
+    SealedEntry sealed = proposed.sealDraft().withConfirmedSequence(published.get().getSequence());
     Entry entry = sealed.getDraft();
     Proposal proposal = new Proposal(sealed, proposed.getState(), proposedNanos, byteCount);
     inFlight.add(proposal);

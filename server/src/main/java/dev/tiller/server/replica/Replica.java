@@ -166,7 +166,7 @@ public final class Replica {
   public void startLeadership(long term, long epoch) {
     firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
-    leadership = new Leadership(context, peers, term, epoch, applied);
+    leadership = new Leadership(context, peers, term, epoch, applied, publisher::getState);
     leadership.getController().queueUnsettledJobs(recentJobs.listJobNames());
   }
 

@@ -42,6 +42,7 @@ final class ForkJoiner {
     }
   }
 
+  private final ClusterState forkBase;
   private final ClusterState base;
   private final ClusterState joined;
   private final List<ClusterState> forks;
@@ -52,9 +53,15 @@ final class ForkJoiner {
   private long estimatedMicros;
 
   ForkJoiner(ClusterState base) {
+    this(base, base);
+  }
+
+  /** The forks are those of {@code forkBase}, which has the same jobs as {@code base}. */
+  ForkJoiner(ClusterState forkBase, ClusterState base) {
+    this.forkBase = forkBase;
     this.base = base;
     this.joined = new ClusterState(base);
-    this.forks = new ArrayList<>(Collections.nCopies(JobPartitions.COUNT, base));
+    this.forks = new ArrayList<>(Collections.nCopies(JobPartitions.COUNT, forkBase));
     this.sharedRecords = base;
     this.contents = base.contents;
     for (int index = 0; index < WORKER_SHARD_COUNT; index++) {
@@ -122,7 +129,7 @@ final class ForkJoiner {
   }
 
   private void joinJobs() {
-    joined.joinJobs(base, forks);
+    joined.joinJobs(forkBase, forks);
     for (LinkChange change : linkChanges) {
       joined.jobLinks =
           joined.jobLinks.replaceJob(change.jobName(), change.oldJob(), change.newJob());

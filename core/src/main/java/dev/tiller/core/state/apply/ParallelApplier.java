@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies consecutive entries with the results of {@link EntryApplier}, and the job partitions
- * concurrently. It only ever accepts entries: after any failure, the serial applier decides. See
- * journal/parallel-apply.md.
+ * concurrently. Those that another replica has applied are {@link MergedRun merged}. It only ever
+ * accepts entries: after any failure, the serial applier decides. See journal/parallel-apply.md.
  */
 public final class ParallelApplier {
   /**
@@ -23,8 +23,8 @@ public final class ParallelApplier {
   /**
    * Entries that have no state between them.
    *
-   * @param outcome of the last entry. If there are several, all have applied, and each has only
-   *     {@link PartitionRules partitionable} transactions
+   * @param outcome of the last entry. If there are several, all have applied, and none deletes a
+   *     worker or writes the cluster's info
    */
   public record Batch(int entryCount, EntryApplier.Outcome outcome) {}
 
@@ -39,6 +39,78 @@ public final class ParallelApplier {
 
   /** Returns batches that cover {@code entries}, in order. */
   public List<Batch> applyEntries(ClusterState base, List<PartitionedEntry> entries) {
+    List<Batch> batches = new ArrayList<>();
+    int appliedCount = 0;
+    for (int start = 0, end; start < entries.size(); start = end) {
+      end = start + measureChain(entries.subList(start, entries.size()));
+      List<PartitionedEntry> confirmed = selectConfirmed(entries.subList(start, end));
+      if (confirmed.isEmpty()) {
+        continue;
+      }
+      batches.addAll(
+          applyChecked(getLastState(base, batches), entries.subList(appliedCount, start)));
+      appliedCount = start;
+      ClusterState merged = tryMerge(getLastState(base, batches), confirmed);
+      if (merged != null) {
+        var outcome = new EntryApplier.Applied(merged, confirmed.getLast().getEntry());
+        batches.add(new Batch(confirmed.size(), outcome));
+        appliedCount += confirmed.size();
+      }
+    }
+    batches.addAll(
+        applyChecked(getLastState(base, batches), entries.subList(appliedCount, entries.size())));
+    return batches;
+  }
+
+  private static ClusterState getLastState(ClusterState base, List<Batch> batches) {
+    return batches.isEmpty() ? base : batches.getLast().outcome().state();
+  }
+
+  /** Returns how many of {@code entries}, at least one, are mergeable and follow each other. */
+  private static int measureChain(List<PartitionedEntry> entries) {
+    int count = 1;
+    while (count < entries.size()
+        && entries.get(count - 1).isMergeable()
+        && entries.get(count).isMergeable()
+        && EntryApplier.getHeadAfter(entries.get(count - 1).getEntry())
+            .equals(entries.get(count).getEntry().getPredecessor())) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns the entries that the last of {@code chain} knows to have applied on two replicas. */
+  private static List<PartitionedEntry> selectConfirmed(List<PartitionedEntry> chain) {
+    long confirmedSequence = chain.getLast().getEntry().getConfirmedSequence();
+    return chain.stream()
+        .takeWhile(entry -> entry.getEntry().getSequence() <= confirmedSequence)
+        .toList();
+  }
+
+  /**
+   * Returns the state after {@code entries}, which must have applied on another replica. Returns
+   * null if they are too small, or do not lead from {@code base} to their predicted digest.
+   */
+  public @Nullable ClusterState tryMerge(ClusterState base, List<PartitionedEntry> entries) {
+    List<Step> steps = new ArrayList<>();
+    entries.forEach(entry -> steps.addAll(entry.steps));
+    if (entries.isEmpty()
+        || PartitionedEntry.countJobWrites(steps) < minWriteCount
+        || !formChain(base, entries)) {
+      return null;
+    }
+    Entry last = entries.getLast().getEntry();
+    try {
+      ClusterState state = new MergedRun(base, steps, last.getSequence()).applySteps(mapper);
+      return state.digest == last.getDigest()
+          ? state.withHead(EntryApplier.getHeadAfter(last))
+          : null;
+    } catch (RuntimeException _) {
+      return null;
+    }
+  }
+
+  private List<Batch> applyChecked(ClusterState base, List<PartitionedEntry> entries) {
     List<Batch> batches = new ArrayList<>();
     ClusterState state = base;
     for (int start = 0, end; start < entries.size(); start = end) {

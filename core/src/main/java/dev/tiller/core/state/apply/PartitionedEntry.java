@@ -20,12 +20,14 @@ public final class PartitionedEntry {
 
   final List<Step> steps;
   final boolean isPartitionable;
+  private final boolean isMergeable;
   private final Entry entry;
 
   public PartitionedEntry(Entry entry) {
     this.entry = entry;
     this.steps = new ArrayList<>(entry.getTransactionsCount());
     boolean hasSerialStep = false;
+    boolean needsOwnState = false;
     for (Transaction transaction : entry.getTransactionsList()) {
       int[] partitions = new int[transaction.getJobWritesCount()];
       for (int index = 0; index < partitions.length; index++) {
@@ -40,7 +42,9 @@ public final class PartitionedEntry {
               partitions);
       steps.add(step);
       hasSerialStep |= !step.isPartitionable();
+      needsOwnState |= transaction.hasClusterInfo() || transaction.getDeletedWorkerIdsCount() > 0;
     }
+    this.isMergeable = !needsOwnState;
     this.isPartitionable = !hasSerialStep;
   }
 
@@ -50,6 +54,11 @@ public final class PartitionedEntry {
 
   public Entry getEntry() {
     return entry;
+  }
+
+  /** Returns false if later preconditions, or its events, need the state right after this entry. */
+  public boolean isMergeable() {
+    return isMergeable;
   }
 
   static int countJobWrites(List<Step> steps) {

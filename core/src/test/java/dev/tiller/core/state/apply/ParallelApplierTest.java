@@ -13,6 +13,7 @@ import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Transaction;
@@ -23,6 +24,7 @@ import dev.tiller.core.state.apply.EntryApplier.Rejected;
 import dev.tiller.core.state.apply.EntryApplier.Skipped;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.ApplyComparison;
+import dev.tiller.core.state.scrub.MergeComparison;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -193,6 +195,91 @@ class ParallelApplierTest {
     proposeThreeEntries();
     changeEntry(2, entry -> entry.setPredecessor(base.getHead()));
     assertOutcomes(Applied.class, Applied.class, Skipped.class);
+  }
+
+  /** Appends an entry that confirms all but the last {@code unconfirmedCount} ones. */
+  private void proposeConfirmation(int unconfirmedCount) {
+    long confirmedSequence = proposed.getSequence() - unconfirmedCount;
+    proposeEntry(recordKey(99));
+    changeEntry(entries.size() - 1, entry -> entry.setConfirmedSequence(confirmedSequence));
+  }
+
+  private ClusterState assertMerged() {
+    List<PartitionedEntry> run = Lists.transform(entries, PartitionedEntry::new);
+    ClusterState expected = base;
+    for (Entry entry : entries) {
+      expected = ((Applied) EntryApplier.applyEntry(expected, entry)).state();
+    }
+    assertThat(MergeComparison.findDifference(base, run, expected)).isNull();
+    return new ParallelApplier(ListMapper.SEQUENTIAL, 1).tryMerge(base, run);
+  }
+
+  @Test
+  void confirmedEntriesAreMergedAndTheRestIsChecked() {
+    proposeThreeEntries();
+    proposeConfirmation(1);
+    assertThat(assertOutcomes(Applied.class, Applied.class))
+        .extracting(ParallelApplier.Batch::entryCount)
+        .containsExactly(2, 2);
+  }
+
+  @Test
+  void unconfirmedEntryThatBreaksAnInvariantIsRejected() {
+    proposeEntry(startTask(HIGH, 0, 2, 0, 1000));
+    proposeEntry(startTask(LOW, 0, 1, 1, 1000));
+    proposeConfirmation(1);
+    assertOutcomes(Applied.class, Rejected.class, Skipped.class);
+  }
+
+  @Test
+  void confirmationOfAnotherChainDoesNotCoverARejectedEntry() {
+    proposeEntry(startTask(HIGH, 0, 2, 0, 1000));
+    ClusterState beforeRejected = proposed;
+    proposeEntry(startTask(LOW, 0, 1, 1, 1000));
+    proposed = beforeRejected.withHead(proposed.getHead());
+    proposeEntry(startTask(LOW, 0, 3, 1, 1000));
+    changeEntry(2, entry -> entry.setPredecessor(beforeRejected.getHead()));
+    proposeConfirmation(0);
+    assertOutcomes(Applied.class, Rejected.class, Applied.class, Applied.class);
+  }
+
+  @Test
+  void mergeThatMissesThePredictedDigestIsRejected() {
+    proposeThreeEntries();
+    changeEntry(2, entry -> entry.setDigest(entry.getDigest() + 1));
+    proposeConfirmation(0);
+    assertOutcomes(Applied.class, Applied.class, Rejected.class, Skipped.class);
+  }
+
+  @Test
+  void mergeCountsATaskThatHasComeAndGone() {
+    proposeEntry(startTask(LOW, 0, 7, 2, 1000));
+    proposeEntry(endTask(LOW, 0, 7, StopReason.COMPLETED));
+    ClusterState state = assertMerged();
+
+    assertThat(state.getLastTaskId()).isEqualTo(7);
+    assertThat(state.findWorker(2).assignmentVersion()).isEqualTo(proposed.getSequence());
+  }
+
+  @Test
+  void mergeTakesAChunkFromTheWriteOfAJobThatHasDroppedIt() {
+    proposeEntry(putJob(proposed, HIGH, "c"));
+    proposeEntry(putJob(proposed, LOW, "c"));
+    proposeEntry(putJob(proposed, HIGH, "a"));
+    ClusterState state = assertMerged();
+
+    assertThat(state.unpackSpec(state.findJob(LOW).getSpec()).getTask().getCommandList())
+        .contains("c".repeat(400));
+  }
+
+  @Test
+  void mergeDropsTheRecordsOfAJobThatIsDeletedAndCreatedAgain() {
+    proposeEntry(startTask(LOW, 3, 1, 0, 1000), endTask(LOW, 3, 1, StopReason.COMPLETED));
+    proposeEntry(
+        Transactions.createTransaction(JobWrite.newBuilder().setName(LOW).setDeleteJob(true)));
+    proposeEntry(putJob(proposed, LOW, "c"));
+
+    assertThat(assertMerged().findJob(LOW).slots().size()).isZero();
   }
 
   private void proposeThreeEntries() {

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * replays the log from the snapshot. All methods run on the consensus thread.
  */
 final class ListenerFeed {
-  private static final long MAX_QUEUED_BYTES = 512 << 10;
+  private static final long MAX_QUEUED_BYTES = 8 << 20;
 
   /** Behind fewer bytes, the apply thread would reach an entry before another thread wakes. */
   private static final long MIN_BACKLOG_BYTES = 16 << 10;
@@ -29,7 +29,7 @@ final class ListenerFeed {
    * The listener gets consecutive entries in one call, up to this count or {@link #MAX_CALL_BYTES}.
    * Behind a backlog, the apply thread's other tasks run after each such call.
    */
-  private static final int MAX_CALL_ENTRY_COUNT = 64;
+  private static final int MAX_CALL_ENTRY_COUNT = 2048;
 
   /** The consensus thread refills the other half of the queue meanwhile. */
   private static final long MAX_CALL_BYTES = MAX_QUEUED_BYTES / 2;
