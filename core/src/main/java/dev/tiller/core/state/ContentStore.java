@@ -164,7 +164,9 @@ public final class ContentStore {
     }
     for (ContentChange change : changes) {
       for (ContentId id : change.removedIds()) {
-        editsByPartition.get(chunks.getPartitionIndex(id)).add(editor -> editor.removeReference(id));
+        editsByPartition
+            .get(chunks.getPartitionIndex(id))
+            .add(editor -> editor.removeReference(id));
       }
     }
     List<Editor> editors =

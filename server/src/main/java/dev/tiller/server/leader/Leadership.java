@@ -83,7 +83,12 @@ public final class Leadership {
 
   /** {@code published} supplies the latest state that another replica has computed too. */
   public Leadership(
-      NodeContext context, PeerTable peers, long term, long epoch, ClusterState applied, Supplier<ClusterState> published) {
+      NodeContext context,
+      PeerTable peers,
+      long term,
+      long epoch,
+      ClusterState applied,
+      Supplier<ClusterState> published) {
     this.published = published;
     this.context = context;
     this.epoch = epoch;

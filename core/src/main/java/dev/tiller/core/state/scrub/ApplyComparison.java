@@ -25,10 +25,16 @@ public final class ApplyComparison {
 
   private ApplyComparison() {}
 
-  /** Applies {@code entries} in both ways, and describes the first difference, or returns null. It merges none, which {@link MergeComparison} checks. */
+  /**
+   * Applies {@code entries} in both ways, and describes the first difference, or returns null. It
+   * merges none, which {@link MergeComparison} checks.
+   */
   public static @Nullable String findDifference(ClusterState base, List<Entry> entries) {
     var applier = new ParallelApplier(REVERSE_MAPPER, 0);
-    List<PartitionedEntry> remaining = entries.stream().map(entry -> new PartitionedEntry(entry.toBuilder().clearConfirmedSequence().build())).toList();
+    List<PartitionedEntry> remaining =
+        entries.stream()
+            .map(entry -> new PartitionedEntry(entry.toBuilder().clearConfirmedSequence().build()))
+            .toList();
     ClusterState expected = base;
     for (ParallelApplier.Batch batch : applier.applyEntries(base, remaining)) {
       List<PartitionedEntry> group = remaining.subList(0, batch.entryCount());
