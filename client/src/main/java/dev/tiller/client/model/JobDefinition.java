@@ -26,6 +26,7 @@ public record JobDefinition(
     @Nullable Integer priority,
     @Nullable List<String> datacenters,
     @Nullable List<Constraint> constraints,
+    @Nullable List<Affinity> affinities,
     @Nullable String spread,
     @Nullable Update update,
     @Nullable String lease,
@@ -161,6 +162,18 @@ public record JobDefinition(
       @Nullable String operator,
       @Nullable String value,
       @Nullable List<String> values) {}
+
+  /**
+   * A preference for the workers that pass a condition, as in a {@link Constraint}, or for those
+   * near the tasks of {@code job}. A negative {@code weight} prefers the other workers.
+   */
+  public record Affinity(
+      @Nullable String job,
+      @Nullable String attribute,
+      @Nullable String operator,
+      @Nullable String value,
+      @Nullable List<String> values,
+      @Nullable Integer weight) {}
 
   /** The rollout policy. A {@code maxParallel} of 0 replaces all tasks at once. */
   public record Update(

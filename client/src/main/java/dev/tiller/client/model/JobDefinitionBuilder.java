@@ -30,6 +30,7 @@ public final class JobDefinitionBuilder {
   private @Nullable Integer priority;
   private @Nullable List<String> datacenters;
   private @Nullable List<Constraint> constraints;
+  private @Nullable List<JobDefinition.Affinity> affinities;
   private @Nullable String spread;
   private @Nullable Update update;
   private @Nullable String lease;
@@ -110,6 +111,11 @@ public final class JobDefinitionBuilder {
 
   public JobDefinitionBuilder constraints(@Nullable List<Constraint> constraints) {
     this.constraints = constraints;
+    return this;
+  }
+
+  public JobDefinitionBuilder affinities(@Nullable List<JobDefinition.Affinity> affinities) {
+    this.affinities = affinities;
     return this;
   }
 
@@ -266,6 +272,7 @@ public final class JobDefinitionBuilder {
         priority,
         datacenters,
         constraints,
+        affinities,
         spread,
         update,
         lease,

@@ -285,6 +285,7 @@ public final class WaitingJob {
             .setRank(rank)
             .setResources(spec.getTask().getResources())
             .setPlacement(JobSpecs.getEffectivePlacement(spec))
+            .addAllAffinities(spec.getAffinitiesList())
             .setSlotCount((job != null && job.isVisible() ? job.getSpec() : spec).getCount());
     if (job != null && job.slots().size() <= MAX_LISTED_SLOT_COUNT) {
       proposed.addWork(job.slots().size());

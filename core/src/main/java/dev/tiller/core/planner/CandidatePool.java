@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /**
  * The workers that one plan may still choose from. Free capacity only decreases during a plan, so a
  * worker that fails once is dropped, and a pool is empty only if the task fits on none of its
- * workers. A worker with more of the job's tasks than another is set aside until that one has as
- * many.
+ * workers. A worker with a higher {@link Candidates#getPreferenceRank} than another is set aside
+ * until that one's is as high.
  */
 final class CandidatePool {
   static final int NO_WORKER = -1;
@@ -33,8 +33,8 @@ final class CandidatePool {
   private final int[] workerIds;
   private int candidateCount;
   private int remainingCount;
-  private int maxPeerCount;
-  private int nextPeerCount = Integer.MAX_VALUE;
+  private int maxRank;
+  private int nextRank = Integer.MAX_VALUE;
 
   /** Reorders {@code workerIds} instead of copying it. */
   CandidatePool(Candidates candidates, IntArrayList workerIds) {
@@ -47,16 +47,16 @@ final class CandidatePool {
 
   /**
    * Returns {@link #NO_WORKER}, or the tightest fit in a random sample of the eligible workers with
-   * the fewest tasks of the job. It prefers those that keep their headroom, and skips those that
-   * have recently got far more tasks than the others.
+   * the lowest rank. It prefers those that keep their headroom, and skips those that have recently
+   * got far more tasks than the others.
    */
   int findWorker() {
     double headroomFraction = HEADROOM_SHARE * capacities.getFreeFraction();
     int sampleSize = drawSample(headroomFraction);
     while (sampleSize == 0 && remainingCount > 0) {
       candidateCount = remainingCount;
-      maxPeerCount = nextPeerCount;
-      nextPeerCount = Integer.MAX_VALUE;
+      maxRank = nextRank;
+      nextRank = Integer.MAX_VALUE;
       sampleSize = drawSample(headroomFraction);
     }
     double recentLimit = computeRecentTaskLimit(sampleSize);
@@ -67,7 +67,8 @@ final class CandidatePool {
       int workerId = workerIds[index];
       // A temporary task of the job is no peer, but its worker is still the second choice.
       int penalty =
-          (maxPeerCount == 0 && (capacities.getFlags(workerId) & WorkerCapacities.OCCUPIED) != 0
+          (maxRank % Candidates.RANKS_PER_PENALTY == 0
+                      && (capacities.getFlags(workerId) & WorkerCapacities.OCCUPIED) != 0
                   ? 4
                   : 0)
               + (capacities.keepsHeadroom(workerId, candidates.demand, headroomFraction) ? 0 : 2)
@@ -102,8 +103,8 @@ final class CandidatePool {
       if (!candidates.isEligible(workerId)) {
         swapWorkers(index, --candidateCount);
         swapWorkers(candidateCount, --remainingCount);
-      } else if (capacities.getPeerCount(workerId) > maxPeerCount) {
-        nextPeerCount = Math.min(nextPeerCount, capacities.getPeerCount(workerId));
+      } else if (candidates.getPreferenceRank(workerId) > maxRank) {
+        nextRank = Math.min(nextRank, candidates.getPreferenceRank(workerId));
         swapWorkers(index, --candidateCount);
       } else {
         swapWorkers(index, sampleSize++);

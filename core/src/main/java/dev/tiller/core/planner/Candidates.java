@@ -31,6 +31,9 @@ final class Candidates implements AutoCloseable {
   /** A constraint that accepts at most 1/SELECTIVITY of the workers has them listed. */
   static final int SELECTIVITY = 16;
 
+  /** Exceeds the tasks of a worker. */
+  static final int RANKS_PER_PENALTY = 1 << 20;
+
   private static final int UNITS_PER_SLOT = 8;
 
   final Evaluation evaluation;
@@ -48,6 +51,7 @@ final class Candidates implements AutoCloseable {
   private final IntArrayList chosenWorkerIds = new IntArrayList();
   private final BitSet portCheckedWorkerIds = new BitSet(0);
   private final BitSet portConflictWorkerIds = new BitSet(0);
+  private final Affinities affinities;
   private int ignoredFlags;
 
   Candidates(
@@ -65,6 +69,7 @@ final class Candidates implements AutoCloseable {
     this.random = random;
     demand = Fit.getDemand(evaluation.getResources());
     filters = attributes.getFilters(evaluation.getPlacement());
+    affinities = Affinities.of(evaluation, state, attributes, meter);
     isOnePerWorker =
         evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
             || Fit.isOnePerWorker(evaluation.getPlacement(), evaluation.getResources());
@@ -120,6 +125,12 @@ final class Candidates implements AutoCloseable {
   /** Returns the workers that have a lasting or a chosen task of the job. */
   IntList getPeerWorkerIds() {
     return peerWorkerIds;
+  }
+
+  /** Orders workers by the job's affinities, and then by their tasks of the job. 0 is the best. */
+  int getPreferenceRank(int workerId) {
+    return affinities.computePenalty(workerId) * RANKS_PER_PENALTY
+        + capacities.getPeerCount(workerId);
   }
 
   IntList getChosenWorkerIds() {

@@ -59,6 +59,7 @@ public final class JobSpecFormatter {
                     .filter(constraint -> !Capabilities.isImplied(constraint))
                     .map(JobSpecFormatter::formatConstraint)
                     .toList()))
+        .affinities(AffinityFields.formatAffinities(spec))
         .spread(emptyToNull(spec.getPlacement().getSpread()))
         .update(formatUpdate(spec.getUpdate()))
         .lease(formatDuration(task.getLeaseMs()))
@@ -152,7 +153,7 @@ public final class JobSpecFormatter {
     return names;
   }
 
-  private static JobDefinition.Constraint formatConstraint(Constraint constraint) {
+  static JobDefinition.Constraint formatConstraint(Constraint constraint) {
     List<String> values = constraint.getValuesList();
     boolean hasList = constraint.getOperator() == Constraint.Operator.IN;
     return new JobDefinition.Constraint(

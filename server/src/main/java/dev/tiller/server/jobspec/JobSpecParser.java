@@ -70,6 +70,7 @@ public final class JobSpecParser {
                     && task.getStopSignal().equals("SIGTERM")
                     && job.command() == null)
             .setPlacement(PlacementParser.parsePlacement(job, task))
+            .addAllAffinities(AffinityFields.parseAffinities(name, job))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))
             .addAllLabels(Labels.parseLabels(job.labels()))

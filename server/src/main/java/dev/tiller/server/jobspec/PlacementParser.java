@@ -65,7 +65,7 @@ final class PlacementParser {
     return name;
   }
 
-  private static Constraint parseConstraint(String field, JobDefinition.Constraint constraint) {
+  static Constraint parseConstraint(String field, JobDefinition.Constraint constraint) {
     String name = constraint.operator() == null ? "=" : constraint.operator();
     Operator operator = OPERATORS.get(name);
     if (operator == null) {
@@ -106,7 +106,7 @@ final class PlacementParser {
   }
 
   /** Also accepts Nomad's spelling, "${meta.rack}". */
-  private static String parseAttribute(String field, @Nullable String text) {
+  static String parseAttribute(String field, @Nullable String text) {
     String attribute = Fields.requirePresent(field, text);
     if (attribute.startsWith("${") && attribute.endsWith("}")) {
       attribute = attribute.substring(2, attribute.length() - 1);

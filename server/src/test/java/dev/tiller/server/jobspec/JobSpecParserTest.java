@@ -44,6 +44,8 @@ class JobSpecParserTest {
         - {attribute: os, operator: in, values: [linux, bsd]}
         - {operator: distinct_hosts}
       spread: meta.rack
+      parallelism: 2
+      affinities: [{attribute: meta.disk, operator: in, values: [ssd]}, {job: cache, weight: -10}]
       update: {max_parallel: 0, canary: 1, auto_promote: true, progress_deadline: 1h30m}
       lease: 7.5s
       files: [{path: ./b/run, content: text, executable: true}, {path: a, content: ""}]
@@ -202,6 +204,10 @@ class JobSpecParserTest {
           datacenters: [dc1, null] | datacenters[1]
           datacenters: [eu-*, '*', e*u] | datacenters[2]
           spread: rack | spread
+          parallelism: 2 | parallelism
+          affinities: [{job: b, weight: 0}] | affinities[0].weight
+          affinities: [{job: b, value: x}] | affinities[0].value
+          affinities: [{operator: distinct_hosts}] | affinities[0].operator
           constraints: [{attribute: name, operator: like, value: a}] | constraints[0].operator
           constraints: [{attribute: name, operator: in, value: 'a,b'}] | constraints[0].value
           constraints: [{attribute: name, operator: regexp, value: '(a'}] | constraints[0].value

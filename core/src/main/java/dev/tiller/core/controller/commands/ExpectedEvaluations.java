@@ -41,6 +41,7 @@ public final class ExpectedEvaluations {
         .setRank(Ranks.createRank(spec.getPriority(), false, Ranks.NOT_WAITING))
         .setResources(spec.getTask().getResources())
         .setPlacement(JobSpecs.getEffectivePlacement(spec))
+        .addAllAffinities(spec.getAffinitiesList())
         .setTaskCount(taskCount)
         .setSlotCount(spec.getCount())
         .setOccupancy(

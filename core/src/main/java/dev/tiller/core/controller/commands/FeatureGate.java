@@ -36,6 +36,8 @@ public final class FeatureGate {
               command ->
                   Capabilities.isRequired(
                       command.getPutJob().getSpec(), Capabilities.TASK_CONFIGURATION)),
+          new Feature(
+              "affinities", command -> command.getPutJob().getSpec().getAffinitiesCount() > 0),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

@@ -181,6 +181,10 @@ public final class AutomaticReverts {
           before.getLabelsList(),
           after.getLabelsList(),
           labels -> spec.clearLabels().addAllLabels(labels));
+      copyChange(
+          before.getAffinitiesList(),
+          after.getAffinitiesList(),
+          affinities -> spec.clearAffinities().addAllAffinities(affinities));
     }
   }
 
