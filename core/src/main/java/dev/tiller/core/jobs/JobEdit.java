@@ -219,7 +219,6 @@ public final class JobEdit {
         || goal.isVolumeMissing(proposed.getState(), slot, spec)
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
-        || (competes && placements.isReserved(worker, job))
         || (replaced == null
             && !goal.isPinned(slot, spec)
             && !reservations.admitsTask(

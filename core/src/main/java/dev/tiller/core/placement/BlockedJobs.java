@@ -49,11 +49,11 @@ public final class BlockedJobs {
     this.classifier = classifier;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return classesById.isEmpty();
   }
 
-  boolean hasJobBefore(long rank) {
+  public boolean hasJobBefore(long rank) {
     return !isEmpty() && ranks.elementSet().first() < rank;
   }
 
@@ -189,7 +189,7 @@ public final class BlockedJobs {
    * Returns the first job of the worker's classes that fits its free capacity, ranks before {@code
    * beforeRank} and passes {@code filter}.
    */
-  @Nullable WaitingJob findFirstFit(
+  public @Nullable WaitingJob findFirstFit(
       WorkerState worker, long beforeRank, Predicate<WaitingJob> filter) {
     var query = new FitTree.Query(Fit.getFreeResources(worker), beforeRank);
     var search =

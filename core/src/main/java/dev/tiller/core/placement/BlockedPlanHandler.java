@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.placement.reservation.StarvationGuard;
 import com.google.common.base.CharMatcher;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
@@ -38,6 +39,7 @@ final class BlockedPlanHandler {
   private final BlockedJobs blockedJobs;
   private final CapacityOfferDispatcher offerDispatcher;
   private final Holds holds;
+  private final StarvationGuard starvation;
   private final ClaimChecks claimChecks;
   private final Preemptions preemptions;
   private final PreemptionDeferrals deferrals;
@@ -51,8 +53,9 @@ final class BlockedPlanHandler {
     this.waitingJobs = queue.waitingJobs;
     this.blockedJobs = queue.blockedJobs;
     this.offerDispatcher = queue.offerDispatcher;
-    this.holds = queue.holds;
-    this.claimChecks = queue.claimChecks;
+    this.holds = queue.ledger.holds;
+    this.starvation = queue.ledger.starvation;
+    this.claimChecks = queue.ledger.claimChecks;
     this.preemptions = preemptions;
     this.deferrals = deferrals;
   }
@@ -125,9 +128,8 @@ final class BlockedPlanHandler {
       job.deferral = deferral;
     }
     offerDispatcher.pollChanges();
-    holds.expireReservations(job);
-    offerDispatcher.pollChanges();
-    holds.reserveWorkers(job, workerClass, shortage.getReservableWorkerIdsList());
+    starvation.expireReservations(job);
+    starvation.reserveWorkers(job, workerClass, shortage.getReservableWorkerIdsList());
     offerDispatcher.pollChanges();
     recordReason(job, formatReason(job, shortage), wasBlocked);
 

@@ -1,12 +1,11 @@
 package dev.tiller.core.placement;
 
+import java.util.List;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
-import dev.tiller.core.placement.reservation.Claims;
-import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.reservation.PendingOffers;
-import dev.tiller.core.placement.reservation.VacatedWorkers;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
@@ -15,7 +14,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +47,8 @@ final class CapacityOfferDispatcher {
   private final WaitingJobs waitingJobs;
   private final BlockedJobs blockedJobs;
   private final WorkerClassifier classifier;
-  private final Holds holds;
-  private final Claims claims;
+  private final ReservationLedger ledger;
   private final FaultyWorkers faultyWorkers;
-  private final VacatedWorkers vacatedWorkers;
   private final long firstSequence;
 
   // The last entry in which each worker gained capacity, and attributes; the oldest first.
@@ -64,29 +60,24 @@ final class CapacityOfferDispatcher {
   CapacityOfferDispatcher(
       ProposedState proposed,
       WorkQueue work,
-      PendingOffers offers,
       WaitingJobs waitingJobs,
       BlockedJobs blockedJobs,
       WorkerClassifier classifier,
-      Holds holds,
-      Claims claims,
-      FaultyWorkers faultyWorkers,
-      VacatedWorkers vacatedWorkers) {
+      ReservationLedger ledger,
+      FaultyWorkers faultyWorkers) {
     this.proposed = proposed;
     this.work = work;
-    this.offers = offers;
+    this.offers = ledger.offers;
     this.waitingJobs = waitingJobs;
     this.blockedJobs = blockedJobs;
     this.classifier = classifier;
-    this.holds = holds;
-    this.claims = claims;
+    this.ledger = ledger;
     this.faultyWorkers = faultyWorkers;
-    this.vacatedWorkers = vacatedWorkers;
     this.firstSequence = proposed.getState().getSequence();
     this.seenWorkers = proposed.getState().getWorkers();
     seenWorkers.forEach(worker -> {
-      holds.recordChange(worker.id(), null, worker, false);
-      claims.recordChange(worker.id(), null, worker, true);
+      ledger.recordChange(
+          new WorkerChanges.Change(worker.id(), null, worker, false, List.of()), true);
       faultyWorkers.recordChange(worker.id(), worker);
     });
   }
@@ -123,7 +114,6 @@ final class CapacityOfferDispatcher {
     WorkerState old = change.old();
     WorkerState worker = change.worker();
     boolean hasFreed = change.hasFreed();
-    holds.recordChange(workerId, old, worker, hasFreed);
     boolean hasNewRecord = old == null || worker == null || old.worker() != worker.worker();
     if (hasNewRecord) {
       faultyWorkers.recordChange(workerId, worker);
@@ -132,10 +122,7 @@ final class CapacityOfferDispatcher {
         old == null
             || worker == null
             || (old.info() != worker.info() && !old.info().equals(worker.info()));
-    claims.recordChange(workerId, old, worker, hasNewInfo);
-    if (worker == null && offers.containsWorker(workerId)) {
-      offers.removeWorker(workerId);
-    }
+    ledger.recordChange(change, hasNewInfo);
     if (waitingJobs.hasSystemJobs()) {
       recordVacatedSystemSlots(change);
     }
@@ -149,7 +136,6 @@ final class CapacityOfferDispatcher {
     if (blockedJobs.isEmpty()) {
       return;
     }
-    change.vacatedSlots().forEach(vacated -> vacatedWorkers.recordVacatedSlot(workerId, vacated));
     if (hasNewInfo && !blockedJobs.matchWorker(worker, workLimit)) {
       classifier.requestMatch(workerId);
     }
@@ -169,47 +155,6 @@ final class CapacityOfferDispatcher {
         offers.addWorker(index);
       }
     }
-  }
-
-  void enqueueWorkers(BitSet workerIds) {
-    if (!blockedJobs.isEmpty()) {
-      proposed.addWork(workerIds.cardinality() / 2);
-      workerIds.stream().forEach(offers::addWorker);
-    }
-  }
-
-  /** Returns whether the worker has yet to be offered to a blocked job before {@code rank}. */
-  boolean hasPendingOffer(WorkerState worker, long rank) {
-    if (!blockedJobs.hasJobBefore(rank)) {
-      return false;
-    }
-    pollChanges();
-    if (classifier.isAwaitingMatch(worker.id())) {
-      return true;
-    }
-    return offers.containsWorker(worker.id()) && findFirstFit(worker, rank) != null;
-  }
-
-  /**
-   * Returns false only if {@link #hasPendingOffer} would. It changes nothing, and requires {@link
-   * #pollChanges}.
-   */
-  boolean mayHavePendingOffer(int workerId, long rank) {
-    return blockedJobs.hasJobBefore(rank)
-        && (classifier.isAwaitingMatch(workerId) || offers.containsWorker(workerId));
-  }
-
-  /** The worker must be pending. */
-  private @Nullable WaitingJob findFirstFit(WorkerState worker, long beforeRank) {
-    long afterRank = offers.getDeclinedRank(worker.id());
-    var tenants = new WorkerTenants(proposed, worker);
-    return blockedJobs.findFirstFit(
-        worker,
-        beforeRank,
-        job ->
-            job.rank > afterRank
-                && job.acceptsWorker(proposed.getState(), tenants)
-                && !holds.hasOwnVictims(job, worker));
   }
 
   /**
@@ -248,7 +193,7 @@ final class CapacityOfferDispatcher {
       if (proposed.getWork() >= workLimit) {
         fitCount += job.countFits(worker);
       } else if (job.acceptsWorker(proposed, worker)) {
-        if (hasPendingOffer(worker, job.rank)) {
+        if (ledger.hasPendingOffer(worker, job.rank)) {
           undecidedCount += job.countFits(worker);
         } else {
           fitCount += job.countFits(worker);
@@ -338,10 +283,10 @@ final class CapacityOfferDispatcher {
       // Its match, or the timeout of that, makes the worker unassigned again.
       return null;
     }
-    WaitingJob job = worker != null && isPlaceable ? findFirstFit(worker, Long.MAX_VALUE) : null;
+    WaitingJob job = worker != null && isPlaceable ? ledger.findFirstFit(worker, Long.MAX_VALUE) : null;
     if (job == null) {
       offers.removeWorker(workerId);
-      holds.requestCheck(worker);
+      ledger.holds.requestCheck(worker);
     }
     return job;
   }

@@ -7,7 +7,6 @@ import dev.tiller.core.placement.search.MoveSearches;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.SerialTransactionException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -77,20 +76,16 @@ public final class ForkedPlacements implements PlacementRequests {
   }
 
   @Override
-  public boolean isReserved(WorkerState worker, JobState job) {
-    long rank = shared.computeRank(job);
-    if (shared.offerDispatcher.mayHavePendingOffer(worker.id(), rank)) {
-      fork.requireSerial();
-    }
-    return Fit.isHeldAgainst(worker, job.name(), rank);
-  }
-
-  @Override
   public boolean admitTask(JobState job, NewTask task, long workLimit) {
-    if (shared.claims.hasClaimBefore(shared.computeRank(job))) {
+    long rank = shared.computeRank(job);
+    if (shared.ledger.needsSerialCheck(task.worker().id(), rank)) {
       fork.requireSerial();
     }
-    return true;
+    return !task.worker().hasHold()
+        || Fit.coversDemand(
+            shared.ledger.getUsableResources(
+                task.worker(), job.name(), shared.findWaitingJob(task), rank),
+            task.addedUsage());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -8,23 +9,14 @@ import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.placement.reservation.Claim;
-import dev.tiller.core.placement.reservation.ClaimChecks;
-import dev.tiller.core.placement.reservation.Claims;
-import dev.tiller.core.placement.reservation.Holds;
-import dev.tiller.core.placement.reservation.PendingOffers;
-import dev.tiller.core.placement.reservation.VacatedWorkers;
 import dev.tiller.core.placement.search.EarlyPlans;
 import dev.tiller.core.placement.search.EvaluationDispatcher;
 import dev.tiller.core.placement.search.MoveSearches;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.placement.search.Searches;
-import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.WorkerState;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementQueue implements PlacementRequests {
   final WorkQueue work;
   final BlockedJobs blockedJobs;
-  final Holds holds;
+  final ReservationLedger ledger;
   final Searches searches;
   final WaitingJobs waitingJobs;
   final CapacityOfferDispatcher offerDispatcher;
-  final Claims claims;
-  final ClaimChecks claimChecks;
-  final PendingOffers offers;
-  final VacatedWorkers vacatedWorkers;
 
   private final JobQueue jobQueue;
   private final EvaluationDispatcher dispatcher;
@@ -63,28 +51,13 @@ public final class PlacementQueue implements PlacementRequests {
     classifier = new WorkerClassifier(proposed, pool);
     blockedJobs = new BlockedJobs(proposed, classifier);
     faultyWorkers = new FaultyWorkers(proposed);
-    holds = new Holds(proposed, this::requestSearch);
-    claims = new Claims(proposed, work, this::retryRefusals);
-    offers = new PendingOffers(work);
-    claimChecks = new ClaimChecks(proposed, claims, offers::addWorker);
+    ledger = new ReservationLedger(proposed, work, blockedJobs, classifier, this::requestSearch);
     earlyPlans = new EarlyPlans(proposed);
     searches =
         new Searches(
-            proposed, dispatcher, work, earlyPlans, holds, claimChecks, faultyWorkers, counters);
-    waitingJobs = new WaitingJobs(proposed, searches, blockedJobs, holds, claims);
-    vacatedWorkers = new VacatedWorkers(proposed);
-    offerDispatcher =
-        new CapacityOfferDispatcher(
-            proposed,
-            work,
-            offers,
-            waitingJobs,
-            blockedJobs,
-            classifier,
-            holds,
-            claims,
-            faultyWorkers,
-            vacatedWorkers);
+            proposed, dispatcher, work, earlyPlans, ledger, faultyWorkers, counters);
+    waitingJobs = new WaitingJobs(proposed, searches, blockedJobs, ledger);
+    offerDispatcher = new CapacityOfferDispatcher(proposed, work, waitingJobs, blockedJobs, classifier, ledger, faultyWorkers);
     moveSearches = new MoveSearches(proposed, dispatcher, jobQueue::markDirty);
   }
 
@@ -116,7 +89,7 @@ public final class PlacementQueue implements PlacementRequests {
   public void claimNewWorkers(String jobName) {
     WaitingJob job = waitingJobs.findJob(jobName);
     if (job != null && job.isSystemJob) {
-      claims.addClaim(job);
+      ledger.claims.addClaim(job);
     }
   }
 
@@ -124,7 +97,7 @@ public final class PlacementQueue implements PlacementRequests {
   public void setRequests(String jobName, List<WorkerRequest> requests) {
     for (WaitingJob job : waitingJobs.updateRequests(jobName, requests)) {
       if (job.isSystemJob) {
-        claims.setClaim(job, 0);
+        ledger.claims.setClaim(job, 0);
       }
     }
   }
@@ -139,30 +112,23 @@ public final class PlacementQueue implements PlacementRequests {
   @Override
   public void requireWorker(int workerId) {}
 
-  @Override
-  public boolean isReserved(WorkerState worker, JobState job) {
-    long rank = computeRank(job);
-    return Fit.isHeldAgainst(worker, job.name(), rank)
-        || offerDispatcher.hasPendingOffer(worker, rank);
-  }
-
   /** Returns whether tasks are exiting whose capacity is kept for the job. */
   public boolean isAwaitingVictims(String jobName) {
-    return holds.getAwaitedTaskCount(jobName) > 0;
+    return ledger.holds.getAwaitedTaskCount(jobName) > 0;
   }
 
   @Override
   public boolean admitTask(JobState job, NewTask task, long workLimit) {
     long rank = computeRank(job);
-    if (!claims.hasClaimBefore(rank)) {
+    if (!ledger.mayRefuseTask(task.worker(), rank)) {
       return true;
     }
     offerDispatcher.pollChanges();
-    WaitingJob waiting =
-        waitingJobs.findJob(
-            job.name(),
-            other -> other.request.spec().getTask().getResources().equals(task.resources()));
-    return claimChecks.admitTask(task, waiting, rank, workLimit);
+    return ledger.admitTask(task, findWaitingJob(task), rank, workLimit);
+  }
+
+  @Nullable WaitingJob findWaitingJob(NewTask task) {
+    return waitingJobs.findJob(task.jobName(), job -> job.getResources().equals(task.resources()));
   }
 
   /** Returns whether the job has requested workers, and is not yet offered freed capacity. */
@@ -191,14 +157,6 @@ public final class PlacementQueue implements PlacementRequests {
         spec.getPriority(),
         spec.getType() == JobType.SYSTEM,
         waitingJobs.findWaitingSinceMicros(job));
-  }
-
-  /** Blocked jobs get what the claim has left in the order of their ranks. */
-  private void retryRefusals(Claim claim) {
-    claim.refusedJobNames.forEach(this::requestSearch);
-    BitSet workerIds = claim.refusedWorkerIds;
-    claim.fits.collectUsableWorkers(workerIds);
-    offerDispatcher.enqueueWorkers(workerIds);
   }
 
   @Override
@@ -238,7 +196,7 @@ public final class PlacementQueue implements PlacementRequests {
     dispatcher.expireEvaluations();
     earlyPlans.expirePlans();
     faultyWorkers.retryWorkers();
-    classifier.pollTimedOutWorkers().stream().forEach(offers::addWorker);
+    classifier.pollTimedOutWorkers().stream().forEach(ledger.offers::addWorker);
   }
 
   /** Sends this step's work to the planners. Returns whether an answer is already there. */

@@ -1,10 +1,9 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.WorkerState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +29,7 @@ public interface PlacementRequests {
   /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
   void setSystemJob(String jobName, @Nullable JobSpec spec);
 
-  /**
-   * Returns whether the free capacity of {@code worker} is kept for a blocked job that is first.
-   */
-  boolean isReserved(WorkerState worker, JobState job);
-
-  /** See {@link ClaimChecks#admitTask}. */
+  /** See {@link ReservationLedger#admitTask}. */
   boolean admitTask(JobState job, NewTask task, long workLimit);
 
   /** Returns since when the job has waited for workers, which is from now on if it has not. */

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -9,17 +10,13 @@ import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Plan;
 import dev.tiller.core.placement.preemption.PreemptionDeferrals;
 import dev.tiller.core.placement.preemption.Preemptions;
-import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.reservation.Claims;
-import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.reservation.PendingOffers;
 import dev.tiller.core.placement.reservation.PlacementStep;
 import dev.tiller.core.placement.reservation.QueuedPlan;
-import dev.tiller.core.placement.reservation.VacatedWorkers;
 import dev.tiller.core.placement.search.NextSearch;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.HoldQueues;
-import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -74,12 +71,8 @@ public final class Placer {
   private final ControllerCounters counters;
   private final Searches searches;
   private final WaitingJobs waitingJobs;
-  private final Holds holds;
-  private final Claims claims;
-  private final ClaimChecks claimChecks;
-  private final PendingOffers offers;
+  private final ReservationLedger ledger;
   private final CapacityOfferDispatcher offerDispatcher;
-  private final VacatedWorkers vacatedWorkers;
   private final PreemptionDeferrals deferrals;
   private final Preemptions preemptions;
   private final BlockedPlanHandler blockedPlans;
@@ -97,14 +90,10 @@ public final class Placer {
     work = queue.work;
     searches = queue.searches;
     waitingJobs = queue.waitingJobs;
-    holds = queue.holds;
-    claims = queue.claims;
+    ledger = queue.ledger;
     offerDispatcher = queue.offerDispatcher;
-    vacatedWorkers = queue.vacatedWorkers;
-    preemptions = new Preemptions(proposed, holds, waitingJobs, jobQueue::markDirty);
-    claimChecks = queue.claimChecks;
-    offers = queue.offers;
-    deferrals = new PreemptionDeferrals(proposed, offers);
+    preemptions = new Preemptions(proposed, ledger.holds, jobQueue::markDirty);
+    deferrals = new PreemptionDeferrals(proposed, ledger.offers);
     blockedPlans = new BlockedPlanHandler(proposed, queue, preemptions, deferrals);
     smallWork =
         new Rotation(
@@ -147,7 +136,7 @@ public final class Placer {
       case PendingOffers.QueuedOffer offer -> makeOffer(offer);
       case Claims.QueuedSurvey survey -> {
         offerDispatcher.pollChanges();
-        claims.runSurveyStep(survey);
+        ledger.claims.runSurveyStep(survey);
       }
     }
     return true;
@@ -203,11 +192,10 @@ public final class Placer {
    * one of its workers.
    */
   public boolean mayGrantWorkers(QueuedPlan queued) {
-    int priority = Ranks.getPriority(queued.job.rank);
     return Searches.isAwaited(queued.job, queued.plan)
         && isPartitionable(queued)
         && queued.plan.getWorkerIdsList().stream()
-            .noneMatch(workerId -> vacatedWorkers.hasJobAbove(workerId, priority));
+            .noneMatch(workerId -> ledger.hasVacatingJob(workerId, queued.job.rank));
   }
 
   /** Returns whether one step may check all of the plan. It only reads. */
@@ -231,7 +219,7 @@ public final class Placer {
       checkWork +=
           Work.estimatePlacement(
                   job.request.spec(), proposed.getState().findWorker(workerIds.get(index)))
-              + claims.estimateCheck(job, workerIds.get(index));
+              + ledger.claims.estimateCheck(job, workerIds.get(index));
     }
     return index;
   }
@@ -262,34 +250,27 @@ public final class Placer {
         worker != null && worker.hasHold()
             ? Math.min(rival.rank, worker.worker().getHold().getRank())
             : rival.rank;
-    String jobName = vacatedWorkers.pollJobAbove(workerId, Ranks.getPriority(rank));
-    if (jobName == null) {
+    String jobName = ledger.pollVacatingJob(workerId, rank);
+    if (jobName == null || worker == null) {
       return;
     }
     // The job may not have been reconciled since its task ended.
     client.runGuarded(jobName, () -> resumeJob(jobName));
     WaitingJob job = waitingJobs.findJob(jobName, waiting -> waiting.request.hasVacatedWorker());
     if (job != null && job.getTaskCount() > 0 && job.awaitsSearch()) {
-      holds.holdWorker(workerId, job, 0);
-      job.heldVacatedWorkerIds.add(workerId);
-    }
-  }
-
-  private void finishSearch(WaitingJob job, NextSearch next) {
-    searches.finishSearch(job, next);
-    if (!job.awaitsSearch()) {
-      holds.releaseVacatedWorkers(job);
+      ledger.holds.addHold(workerId, job, 0, 0);
     }
   }
 
   private void recordConflicts(WaitingJob job, List<Integer> workerIds, int placedCount) {
+    offerDispatcher.pollChanges();
     for (int workerId : workerIds) {
       WorkerState worker = proposed.getState().findWorker(workerId);
       if (placedCount == 0
           || worker == null
           || job.countFits(worker) == 0
           || !job.acceptsWorker(proposed, worker)
-          || offerDispatcher.hasPendingOffer(worker, job.rank)) {
+          || ledger.hasPendingOffer(worker, job.rank)) {
         job.conflictingWorkerIds.add(workerId);
       }
     }
@@ -298,7 +279,7 @@ public final class Placer {
   private void finishPlan(WaitingJob job, Plan plan) {
     job.forgetPlacements(plan.getSequence() - WaitingJob.MAX_PLANNER_LAG);
     job.hasSearchError = !plan.getError().isEmpty();
-    claimChecks.finishSearch(job);
+    ledger.claimChecks.finishSearch(job);
     IntList conflictingIds =
         plan.hasShortage() ? new IntArrayList(job.conflictingWorkerIds) : IntList.of();
     NextSearch next = NextSearch.NOW;
@@ -313,7 +294,7 @@ public final class Placer {
       next = NextSearch.SHORTLY;
     }
     waitingJobs.updateIndexes(job);
-    finishSearch(job, next);
+    searches.finishSearch(job, next);
     if (plan.hasShortage() && job.deferral != null) {
       deferrals.addRecheck(job, plan, conflictingIds);
     }
@@ -328,7 +309,7 @@ public final class Placer {
       long startCost = work.readOwnCost();
       job.conflictingWorkerIds.addAll(recheck.conflictingWorkerIds());
       client.runGuarded(
-          job.name, () -> finishSearch(job, blockedPlans.blockJob(job, recheck.plan())));
+          job.name, () -> searches.finishSearch(job, blockedPlans.blockJob(job, recheck.plan())));
       work.chargeJob(job.name, work.readOwnCost() - startCost);
     }
     return recheck != null;
@@ -345,7 +326,7 @@ public final class Placer {
   }
 
   private boolean wakeRefusedJob() {
-    WaitingJob job = claimChecks.pollDueJob();
+    WaitingJob job = ledger.claimChecks.pollDueJob();
     if (job != null) {
       searches.requestSearch(job);
     }
@@ -364,7 +345,7 @@ public final class Placer {
     List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
     client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
     int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
-    offers.recordPlacements(offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
+    ledger.offers.recordPlacements(offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
     if (placedCount == 0) {
       offerDispatcher.declineOffer(offer);
       // The worker now passes the job's rank, which its other request shares.
@@ -378,7 +359,7 @@ public final class Placer {
   }
 
   private boolean checkNextHold() {
-    WorkerState held = holds.pollUncheckedWorker();
+    WorkerState held = ledger.holds.pollUncheckedWorker();
     if (held == null) {
       return false;
     }
@@ -388,10 +369,7 @@ public final class Placer {
         client.runGuarded(hold.getJobName(), () -> resumeJob(hold.getJobName()));
       }
     }
-    // The job gets its offer first, after which the worker is checked again.
-    if (!offers.containsWorker(held.id())) {
-      holds.checkHolds(held, waitingJobs);
-    }
+    ledger.checkHolds(held, waitingJobs);
     return true;
   }
 

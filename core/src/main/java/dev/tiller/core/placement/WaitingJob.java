@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
@@ -13,7 +14,6 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.placement.preemption.PreemptionDeferrals;
 import dev.tiller.core.placement.reservation.Claim;
 import dev.tiller.core.placement.reservation.Claims;
-import dev.tiller.core.placement.reservation.VacatedWorkers;
 import dev.tiller.core.placement.search.SearchState;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Fit;
@@ -64,9 +64,6 @@ public final class WaitingJob {
 
   /** The workers that the job's last search was to leave out, unless it could not. */
   final IntSet failedWorkerIds = new IntLinkedOpenHashSet(0);
-
-  /** The {@link VacatedWorkers} that are held for the job until its search has ended. */
-  public final IntSet heldVacatedWorkerIds = new IntLinkedOpenHashSet(0);
 
   public WorkerRequest request;
   int peakTaskCount;
@@ -133,6 +130,10 @@ public final class WaitingJob {
     return request.taskCount();
   }
 
+  public Resources getResources() {
+    return request.spec().getTask().getResources();
+  }
+
   public Placement getPlacement() {
     return JobSpecs.getEffectivePlacement(request.spec());
   }
@@ -153,7 +154,7 @@ public final class WaitingJob {
   }
 
   /** Returns whether a search other than the periodic one is scheduled, or any is running. */
-  boolean awaitsSearch() {
+  public boolean awaitsSearch() {
     return switch (search) {
       case SearchState.Idle _ -> false;
       case SearchState.Scheduled scheduled -> !scheduled.isPeriodic();
@@ -176,22 +177,17 @@ public final class WaitingJob {
     return Math.max(wallNanos, proposed.getNowNanos() - createdAtNanos);
   }
 
-  /** Tests everything but the worker's free capacity and its attributes. */
+  /** Tests everything but the worker's free capacity, its holds and its attributes. */
   public boolean acceptsWorker(ProposedState proposed, WorkerState worker) {
     return acceptsWorker(proposed.getState(), new WorkerTenants(proposed, worker));
   }
 
   public boolean acceptsWorker(ClusterState state, WorkerTenants tenants) {
-    return !Fit.isHeldAgainst(tenants.worker, name, rank)
-        && acceptsWorkerIgnoringHold(state, tenants);
-  }
-
-  public boolean acceptsWorkerIgnoringHold(ClusterState state, WorkerTenants tenants) {
     WorkerState worker = tenants.worker;
     if (isSystemJob && worker.isSlotListed(name, worker.id())) {
       return false;
     }
-    Resources resources = request.spec().getTask().getResources();
+    Resources resources = getResources();
     for (int index = 0; index < resources.getStaticPortsCount(); index++) {
       int port = resources.getStaticPorts(index);
       if (port != 0 && tenants.containsPort(port)) {
@@ -215,9 +211,9 @@ public final class WaitingJob {
         && (getTaskCount() == 0 || request.mayUseWorker().test(worker.id()));
   }
 
-  /** Returns how many tasks fit in the worker's free capacity. */
+  /** Returns how many tasks fit in the free capacity that the earlier holds leave. */
   public int countFits(WorkerState worker) {
-    return countFits(Fit.getFreeResources(worker));
+    return countFits(HoldQueues.getUnheldResources(worker, name, rank));
   }
 
   public int countFits(WorkerUsage free) {

@@ -1,12 +1,11 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.placement.reservation.Claims;
-import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
@@ -25,8 +24,7 @@ public final class WaitingJobs {
   private final ProposedState proposed;
   private final Searches searches;
   private final BlockedJobs blockedJobs;
-  private final Holds holds;
-  private final Claims claims;
+  private final ReservationLedger ledger;
   private final long termStartMillis;
   private final Map<String, List<WaitingJob>> jobsByName = new HashMap<>();
   private final Map<String, JobSpec> systemSpecsByName = new HashMap<>();
@@ -38,14 +36,12 @@ public final class WaitingJobs {
       ProposedState proposed,
       Searches searches,
       BlockedJobs blockedJobs,
-      Holds holds,
-      Claims claims) {
+      ReservationLedger ledger) {
     this.proposed = proposed;
     this.searches = searches;
-    this.claims = claims;
+    this.ledger = ledger;
     this.termStartMillis = proposed.getWallMillis();
     this.blockedJobs = blockedJobs;
-    this.holds = holds;
   }
 
   /** Returns one element for each of the job's requests, in their order. */
@@ -61,7 +57,10 @@ public final class WaitingJobs {
 
   /** Returns the first of the job's elements that {@code preferred} accepts, or else its first. */
   @Nullable WaitingJob findJob(String jobName, Predicate<WaitingJob> preferred) {
-    return listJobs(jobName).stream().filter(preferred).findFirst().orElse(findJob(jobName));
+    List<WaitingJob> jobs = listJobs(jobName);
+    return jobs.size() < 2
+        ? findJob(jobName)
+        : jobs.stream().filter(preferred).findFirst().orElse(jobs.getFirst());
   }
 
   boolean hasSystemJobs() {
@@ -88,7 +87,7 @@ public final class WaitingJobs {
   private void updateLargeClaim(WaitingJob job, int vacancyCount) {
     if (!job.isSystemJob) {
       boolean isPlacing = !job.isBlocked() && !job.hasSearchError;
-      claims.setClaim(job, isPlacing ? countWaitingTasks(job.name, vacancyCount) : 0);
+      ledger.claims.setClaim(job, isPlacing ? countWaitingTasks(job.name, vacancyCount) : 0);
     }
   }
 
@@ -105,7 +104,7 @@ public final class WaitingJobs {
   void announceRequest(String jobName, JobSpec spec, int vacancyCount) {
     WaitingJob job = findJob(jobName);
     if (job != null && job.isSystemJob) {
-      claims.setClaim(job, 1);
+      ledger.claims.setClaim(job, 1);
     } else if (countWaitingTasks(jobName, vacancyCount) > WaitingJob.BULK_TASK_COUNT) {
       // A job that an earlier leader found blocked stays so, in all likelihood.
       if (job == null && findWaitingSinceMicros(jobName) == Ranks.NOT_WAITING) {
@@ -255,7 +254,7 @@ public final class WaitingJobs {
         request.taskCount() == 0 ? 0 : Math.max(job.peakTaskCount, request.taskCount());
     updateIndexes(job);
     if (request.taskCount() == 0 && oldTaskCount > 0) {
-      holds.releaseJob(job);
+      ledger.releaseJob(job);
     }
     if (hasNewFailures || request.taskCount() > oldTaskCount || lacksReason(job)) {
       searches.renewSearch(job);
@@ -280,7 +279,6 @@ public final class WaitingJobs {
     searches.cancelSearch(job);
     blockedJobs.removeJob(job);
     updateBlockedCount(job);
-    holds.releaseJob(job);
-    claims.removeJob(job);
+    ledger.removeJob(job);
   }
 }

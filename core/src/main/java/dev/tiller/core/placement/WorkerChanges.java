@@ -16,7 +16,7 @@ public record WorkerChanges(
    * @param worker null if it was removed
    * @param vacatedSlots the slots that have left the worker, as they were
    */
-  record Change(
+  public record Change(
       int workerId,
       @Nullable WorkerState old,
       @Nullable WorkerState worker,

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Has a planner thread find the classes of the workers that join or change their attributes, when
  * that is too much work for the leader.
  */
-final class WorkerClassifier {
+public final class WorkerClassifier {
   private static final int BATCH_SIZE = 256;
 
   /** A worker is kept from new jobs for at most this long while its classes are unknown. */
@@ -65,7 +65,7 @@ final class WorkerClassifier {
     unsentWorkerIds.add(workerId);
   }
 
-  boolean isAwaitingMatch(int workerId) {
+  public boolean isAwaitingMatch(int workerId) {
     return !hasTimedOut && (unsentWorkerIds.contains(workerId) || sentWorkerIds.contains(workerId));
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.core.planner;
 
+import dev.tiller.core.model.Hold;
 import static dev.tiller.core.planner.WorkerCapacities.AVOIDED;
 import static dev.tiller.core.planner.WorkerCapacities.CONFLICTING;
 import static dev.tiller.core.planner.WorkerCapacities.FAILED;
@@ -171,11 +172,19 @@ final class Candidates implements AutoCloseable {
         && ((flags & OCCUPIED) != 0 || usesStaticPort(getWorker(workerId)))) {
       flags |= PORT_IN_USE;
     }
-    return (flags & HELD) != 0
-            && !Fit.isHeldAgainst(
-                getWorker(workerId), evaluation.getJobName(), evaluation.getRank())
-        ? flags & ~HELD
-        : flags;
+    return (flags & HELD) != 0 && !isHeld(getWorker(workerId)) ? flags & ~HELD : flags;
+  }
+
+  /** Returns whether the worker has earlier holds, and they leave no room for a further task. */
+  private boolean isHeld(WorkerState worker) {
+    List<Hold> holds = listEarlierHolds(worker);
+    WorkerUsage free = capacities.getFreeResources(worker.id());
+    return !holds.isEmpty()
+        && !Fit.coversDemand(free.minus(HoldQueues.sumDemand(worker, holds)), demand);
+  }
+
+  List<Hold> listEarlierHolds(WorkerState worker) {
+    return HoldQueues.listEarlierHolds(worker, evaluation.getJobName(), evaluation.getRank());
   }
 
   /** A search asks this many times for each worker, and the answer takes a visit of its tasks. */

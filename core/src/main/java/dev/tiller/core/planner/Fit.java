@@ -1,7 +1,6 @@
 package dev.tiller.core.planner;
 
 import dev.tiller.core.model.Constraint;
-import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Placement;
@@ -36,15 +35,6 @@ public final class Fit {
   /** Returns whether the worker is avoided because tasks fail on it that run elsewhere. */
   public static boolean isFaulty(WorkerState worker) {
     return worker.hasFault() && worker.worker().getFault().getRetryAtMs() != 0;
-  }
-
-  /** Returns whether the worker's free capacity is held for a job that goes before this one. */
-  public static boolean isHeldAgainst(WorkerState worker, String jobName, long rank) {
-    if (!worker.hasHold()) {
-      return false;
-    }
-    Hold hold = worker.worker().getHold();
-    return hold.getRank() <= rank && !hold.getJobName().equals(jobName);
   }
 
   /** Like the test of the worker's info, with fewer cache misses. */

@@ -1,5 +1,6 @@
 package dev.tiller.core.planner;
 
+import dev.tiller.core.state.WorkerUsage;
 import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.state.AssignedSlot;
@@ -8,17 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads a worker's hold queue: its active hold, and the holds of the later jobs that also await
- * victims on it. Thread-safe.
- */
+/** Reads a worker's holds, which are the part of the ledger that planners see. Thread-safe. */
 public final class HoldQueues {
   /** Bounds the size of a worker's record. */
   private static final int MAX_HOLD_COUNT = 32;
 
   private HoldQueues() {}
 
-  /** Returns the worker's holds in ascending order of rank, the active one first. */
+  /** Returns the worker's holds in ascending order of rank. */
   public static List<Hold> listHolds(WorkerState worker) {
     List<Hold> holds = new ArrayList<>();
     if (worker.hasHold()) {
@@ -35,6 +33,26 @@ public final class HoldQueues {
     return holds;
   }
 
+  /** Returns the free capacity that the earlier holds leave to a job. An amount may be negative. */
+  public static WorkerUsage getUnheldResources(WorkerState worker, String jobName, long rank) {
+    WorkerUsage free = Fit.getFreeResources(worker);
+    return worker.hasHold()
+        ? free.minus(sumDemand(worker, listEarlierHolds(worker, jobName, rank)))
+        : free;
+  }
+
+  /** Returns the capacity that {@code holds} keep. A hold for a static port keeps all of it. */
+  public static WorkerUsage sumDemand(WorkerState worker, List<Hold> holds) {
+    WorkerUsage sum = WorkerUsage.NONE;
+    for (Hold hold : holds) {
+      if (!hold.hasResources() || hasStaticPort(hold.getResources())) {
+        return worker.capacity();
+      }
+      sum = sum.plus(Fit.getDemand(hold.getResources()).times(countUnplacedTasks(worker, hold)));
+    }
+    return sum;
+  }
+
   /** Returns the hold for which victims of {@code jobName} are exiting on {@code worker}. */
   public static @Nullable Hold findPreemptionHold(WorkerState worker, String jobName) {
     for (Hold hold : listHolds(worker)) {
@@ -45,21 +63,16 @@ public final class HoldQueues {
     return null;
   }
 
-  /** Returns how many of the tasks that {@code hold} awaits are not on {@code worker} yet. */
+  /** Returns how many of the tasks of {@code hold}, which has at least one, are not placed yet. */
   public static int countUnplacedTasks(WorkerState worker, Hold hold) {
-    return Math.max(0, hold.getAwaitedTaskCount() - countPlacedTasks(worker, hold));
-  }
-
-  /** Returns how many tasks the job of {@code hold} has got on {@code worker} since it began. */
-  public static int countPlacedTasks(WorkerState worker, Hold hold) {
-    int count = 0;
+    int count = Math.max(1, hold.getAwaitedTaskCount() + hold.getReservedTaskCount());
     for (AssignedSlot assigned : worker.slots()) {
       if (assigned.slot().getTask().getId() > hold.getLastTaskId()
           && assigned.jobName().equals(hold.getJobName())) {
-        count++;
+        count--;
       }
     }
-    return count;
+    return Math.max(0, count);
   }
 
   /**
@@ -70,6 +83,10 @@ public final class HoldQueues {
     return !earlierHolds.isEmpty()
         && earlierHolds.size() < MAX_HOLD_COUNT
         && earlierHolds.getFirst().getAwaitedTaskCount() > 0
-        && resources.getStaticPortsList().stream().allMatch(port -> port == 0);
+        && !hasStaticPort(resources);
+  }
+
+  private static boolean hasStaticPort(Resources resources) {
+    return resources.getStaticPortsCount() > 0;
   }
 }

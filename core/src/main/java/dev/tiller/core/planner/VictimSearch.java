@@ -68,7 +68,6 @@ final class VictimSearch {
   private final PreemptibleCapacities preemptibleCapacities;
   private final VictimBudgets budgets;
   private final int priority;
-  private final IntSet heldWorkerIds = new IntOpenHashSet();
   private final Int2IntOpenHashMap chosenCountsByWorkerId = new Int2IntOpenHashMap();
   private int budgetWorkerCount;
 
@@ -169,36 +168,10 @@ final class VictimSearch {
       Hold hold = candidates.getWorker(workerId).worker().getHold();
       if (hold.getAwaitedTaskCount() > 0
           && !hold.getJobName().equals(candidates.evaluation.getJobName())) {
-        heldWorkerIds.add(workerId);
         workerIds.add(workerId);
       }
     }
     return workerIds;
-  }
-
-  private List<Hold> listEarlierHolds(int workerId) {
-    return HoldQueues.listEarlierHolds(
-        candidates.getWorker(workerId),
-        candidates.evaluation.getJobName(),
-        candidates.evaluation.getRank());
-  }
-
-  private WorkerUsage sumHeldDemand(int workerId) {
-    WorkerState worker = candidates.getWorker(workerId);
-    WorkerUsage sum = WorkerUsage.NONE;
-    for (Hold hold : listEarlierHolds(workerId)) {
-      candidates.meter.addUnits(worker.getSlotCount());
-      JobState holder = candidates.state.findVisibleJob(hold.getJobName());
-      int unplacedCount = HoldQueues.countUnplacedTasks(worker, hold);
-      for (int count = 0; holder != null && count < unplacedCount; count++) {
-        sum = sum.plus(Fit.getDemand(holder.getSpec().getTask().getResources()));
-      }
-    }
-    return sum;
-  }
-
-  private boolean mayEnqueueHold(int workerId) {
-    return HoldQueues.mayEnqueue(listEarlierHolds(workerId), candidates.evaluation.getResources());
   }
 
   /** A slot with a volume cannot use another worker's capacity. */
@@ -222,16 +195,15 @@ final class VictimSearch {
         continue;
       }
       candidates.meter.addUnits(UNITS_PER_HOST);
+      WorkerState worker = candidates.getWorker(workerId);
       Hold ownHold = findOwnHold(workerId);
-      int awaitedCount =
-          ownHold == null
-              ? 0
-              : HoldQueues.countUnplacedTasks(candidates.getWorker(workerId), ownHold);
-      boolean isHeld = heldWorkerIds.contains(workerId);
-      WorkerUsage promised = isHeld ? sumHeldDemand(workerId) : WorkerUsage.NONE;
-      for (int count = awaitedCount + chosenCountsByWorkerId.get(workerId); count > 0; count--) {
-        promised = promised.plus(candidates.demand);
-      }
+      int awaitedCount = ownHold == null ? 0 : HoldQueues.countUnplacedTasks(worker, ownHold);
+      List<Hold> earlierHolds = worker.hasHold() ? candidates.listEarlierHolds(worker) : List.of();
+      boolean isHeld = !earlierHolds.isEmpty();
+      candidates.meter.addUnits((long) earlierHolds.size() * worker.getSlotCount());
+      WorkerUsage promised =
+          HoldQueues.sumDemand(worker, earlierHolds)
+              .plus(candidates.demand.times(awaitedCount + chosenCountsByWorkerId.get(workerId)));
       if (!promised.equals(WorkerUsage.NONE)) {
         estimate = estimateVictims(workerId, promised.plus(candidates.demand));
       }
@@ -240,7 +212,7 @@ final class VictimSearch {
             new Host(
                 workerId,
                 estimate,
-                isHeld && !mayEnqueueHold(workerId),
+                isHeld && !HoldQueues.mayEnqueue(earlierHolds, candidates.evaluation.getResources()),
                 isHeld || ownHold != null,
                 promised,
                 computeShortfall(workerId, promised),

@@ -34,6 +34,10 @@ public record WorkerUsage(int cpuMillis, int memoryMib, int portCount) {
         cpuMillis + other.cpuMillis, memoryMib + other.memoryMib, portCount + other.portCount);
   }
 
+  public WorkerUsage times(int count) {
+    return new WorkerUsage(cpuMillis * count, memoryMib * count, portCount * count);
+  }
+
   /** Returns the greater amount of each resource. */
   public WorkerUsage max(WorkerUsage other) {
     return new WorkerUsage(

@@ -1,5 +1,8 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.CheckFailure;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
 import static dev.tiller.core.controller.ControllerFixture.LOCAL_PLANNER_ID;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -151,6 +154,28 @@ class BlockedJobTest {
     fleet.reportEnds(fixture.getTasks("long"), StopReason.COMPLETED);
     assertThat(fleet.getTask("flaky", 0).getId()).isPositive();
     assertThat(fleet.getTask("flaky", 0).getWorkerId()).isZero();
+  }
+
+  /** N1020: the restarts of an unhealthy service counted as services that leave the worker. */
+  @Test
+  void reservationBehindAnUnhealthyServiceKeepsNoJobWaitingForLong() {
+    fleet.addWorkers(1, 4000, "dc1");
+    fleet.runJob(createBatch("first", 1, 1000));
+    fleet.runJob(createSpec("large", 1, 4000));
+    fixture.advanceBy(1);
+    fleet.runJob(createSpec("endless", 1, 1000));
+    fleet.runJob(createSpec("unhealthy", 1, 1000));
+    fleet.reportEnds(fixture.getTasks("first"), StopReason.COMPLETED);
+
+    for (int index = 0; index < 10; index++) {
+      List<Task> tasks = fixture.getTasks("unhealthy");
+      fleet.reportCheckFailure(tasks, CheckFailure.AT_THRESHOLD);
+      assertThat(fixture.findTasks(Slots::isStopping)).hasSize(1);
+      fleet.reportEnds(tasks, StopReason.UNHEALTHY);
+      advanceSeconds(21);
+      fleet.reportUntilSettled();
+      assertThat(fixture.getTasks("unhealthy")).as("restart %d", index).hasSize(1);
+    }
   }
 
   @Test

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which job gets capacity that becomes free. */
 class FairnessTest {
@@ -326,7 +325,6 @@ class FairnessTest {
 
   /** The planner's seed is the term, and decides whether two jobs await victims on one worker. */
   @Test
-  @ExpectedToFail("N960: a job takes the capacity that was freed for another, which preempts again")
   void jobsThatPreemptOnOneWorkerStopOnlyTheTasksThatTheyNeed() {
     for (int termCount = 1; termCount <= 30; termCount++) {
       var test = new FairnessTest();

@@ -14,8 +14,6 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.placement.WaitingJob;
-import dev.tiller.core.placement.WaitingJobs;
-import dev.tiller.core.placement.WorkerTenants;
 import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.HoldQueues;
@@ -44,12 +42,11 @@ public final class Preemptions {
     public final WaitingJob job;
     final WorkerState worker;
     final int maxTaskCount;
-    final List<Hold> earlierHolds;
 
     /** The tasks for which the job already holds the worker. */
     final int awaitedTaskCount;
 
-    /** The worker's capacity less the demand of those tasks, and of {@code earlierHolds}. */
+    /** The worker's capacity less the demand of those tasks, and of the earlier holds. */
     final WorkerUsage capacity;
 
     final ArrayDeque<Long> victimTaskIds = new ArrayDeque<>();
@@ -61,13 +58,11 @@ public final class Preemptions {
         WaitingJob job,
         WorkerState worker,
         int maxTaskCount,
-        List<Hold> earlierHolds,
         int awaitedTaskCount,
         WorkerUsage capacity) {
       this.job = job;
       this.maxTaskCount = maxTaskCount;
       this.worker = worker;
-      this.earlierHolds = earlierHolds;
       this.awaitedTaskCount = awaitedTaskCount;
       this.capacity = capacity;
       free = capacity;
@@ -84,7 +79,6 @@ public final class Preemptions {
 
   private final ProposedState proposed;
   private final Holds holds;
-  private final WaitingJobs waitingJobs;
   private final Consumer<String> onVictimStopped;
 
   /** A new leader lacks these, and searches again once the stopped victims have exited. */
@@ -94,11 +88,9 @@ public final class Preemptions {
   public Preemptions(
       ProposedState proposed,
       Holds holds,
-      WaitingJobs waitingJobs,
       Consumer<String> onVictimStopped) {
     this.proposed = proposed;
     this.holds = holds;
-    this.waitingJobs = waitingJobs;
     this.onVictimStopped = onVictimStopped;
   }
 
@@ -119,11 +111,7 @@ public final class Preemptions {
     for (Target target : targets.values()) {
       if (target.taskCount > 0) {
         stopCount += stopVictims(target, MAX_STOPS_PER_STEP - stopCount);
-        holds.enqueueHold(
-            target.worker.id(),
-            target.earlierHolds,
-            job,
-            target.awaitedTaskCount + target.taskCount);
+        holds.addHold(target.worker.id(), job, target.awaitedTaskCount + target.taskCount, 0);
       }
     }
     return taskCount;
@@ -176,7 +164,7 @@ public final class Preemptions {
   private @Nullable Target findTarget(WaitingJob job, int workerId) {
     WorkerState worker = proposed.getState().findWorker(workerId);
     if (worker == null
-        || !job.acceptsWorkerIgnoringHold(proposed.getState(), new WorkerTenants(proposed, worker))
+        || !job.acceptsWorker(proposed, worker)
         || !job.request.mayUseWorker().test(workerId)
         || !Fit.matchesPlacement(
             worker.info(), JobSpecs.getEffectivePlacement(job.request.spec()))) {
@@ -191,37 +179,25 @@ public final class Preemptions {
     if (!earlierHolds.isEmpty() && !mayEnqueueHold(job, workerId, earlierHolds)) {
       return null;
     }
-    WorkerUsage capacity = worker.capacity();
-    for (Hold hold : earlierHolds) {
-      WaitingJob holder = waitingJobs.findJob(hold.getJobName());
-      if (holder == null) {
-        // Its demand is unknown until the hold's check, which resumes the job or ends the hold.
-        return null;
-      }
-      proposed.addWork(worker.getSlotCount());
-      int unplacedCount = HoldQueues.countUnplacedTasks(worker, hold);
-      for (int count = Math.min(unplacedCount, holder.getTaskCount()); count > 0; count--) {
-        capacity = capacity.minus(holder.demand);
-      }
-    }
-    proposed.addWork(worker.getSlotCount());
+    proposed.addWork((earlierHolds.size() + 1L) * worker.getSlotCount());
     int awaitedCount = ownHold == null ? 0 : HoldQueues.countUnplacedTasks(worker, ownHold);
-    for (int count = 0; count < awaitedCount; count++) {
-      capacity = capacity.minus(job.demand);
-    }
+    WorkerUsage capacity =
+        worker
+            .capacity()
+            .minus(HoldQueues.sumDemand(worker, earlierHolds))
+            .minus(job.demand.times(awaitedCount));
     return new Target(
         proposed.getState(),
         job,
         worker,
         job.request.isPinned() ? countPinnedSlots(job, worker) : Integer.MAX_VALUE,
-        earlierHolds,
         awaitedCount,
         capacity);
   }
 
   private boolean mayEnqueueHold(WaitingJob job, int workerId, List<Hold> earlierHolds) {
     return !job.isSystemJob
-        && HoldQueues.mayEnqueue(earlierHolds, job.request.spec().getTask().getResources())
+        && HoldQueues.mayEnqueue(earlierHolds, job.getResources())
         && !hasUnfinishedTarget(workerId);
   }
 

@@ -1,5 +1,7 @@
 package dev.tiller.core.placement.reservation;
 
+import dev.tiller.core.planner.HoldQueues;
+import dev.tiller.core.state.WorkerState;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.placement.WaitingJob;
@@ -16,13 +18,13 @@ import java.util.Set;
 public final class Claim {
   final WaitingJob job;
   final WorkerMatches matches;
-  public final FitCounts fits = new FitCounts();
+  final FitCounts fits = new FitCounts();
   final ClaimConflictIndex conflicts;
 
   /** The jobs and workers to try again when the claim ends or is scaled down. */
-  public final Set<String> refusedJobNames = new LinkedHashSet<>();
+  final Set<String> refusedJobNames = new LinkedHashSet<>();
 
-  public final BitSet refusedWorkerIds = new BitSet();
+  final BitSet refusedWorkerIds = new BitSet();
   long firstRefusedRank = Long.MAX_VALUE;
   int taskCount;
 
@@ -45,12 +47,19 @@ public final class Claim {
 
   /** Returns how many tasks fit in {@code free}, or 0 if the job cannot use the worker. */
   int countFits(WorkerTenants tenants, WorkerUsage free) {
-    int fitCount = job.countFits(free);
+    int fitCount = job.countFits(subtractHolds(tenants.worker, free));
     return fitCount > 0
             && job.acceptsWorker(proposed.getState(), tenants)
             && matches.matchesWorker(tenants.worker)
         ? fitCount
         : 0;
+  }
+
+  WorkerUsage subtractHolds(WorkerState worker, WorkerUsage free) {
+    return worker.hasHold()
+        ? free.minus(
+            HoldQueues.sumDemand(worker, HoldQueues.listEarlierHolds(worker, job.name, job.rank)))
+        : free;
   }
 
   /** Returns a lower bound of the fits beyond the claimed tasks, which is negative if they lack. */

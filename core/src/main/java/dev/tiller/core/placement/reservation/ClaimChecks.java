@@ -31,7 +31,7 @@ public final class ClaimChecks {
   private final IntConsumer onOfferDue;
 
   /** {@code onOfferDue} gets a worker that a refused job may now be able to use. */
-  public ClaimChecks(ProposedState proposed, Claims claims, IntConsumer onOfferDue) {
+  ClaimChecks(ProposedState proposed, Claims claims, IntConsumer onOfferDue) {
     this.proposed = proposed;
     this.claims = claims;
     this.onOfferDue = onOfferDue;
@@ -42,7 +42,7 @@ public final class ClaimChecks {
    * leave room for the task, and if so counts it as placed. It refuses a task for which the surveys
    * are not far enough at {@code workLimit}. {@code job} is the task's, if that waits for workers.
    */
-  public boolean admitTask(NewTask task, @Nullable WaitingJob job, long rank, long workLimit) {
+  boolean admitTask(NewTask task, @Nullable WaitingJob job, long rank, long workLimit) {
     int workerId = task.worker().id();
     var tenants = new WorkerTenants(proposed, task.worker());
     WorkerUsage free = Fit.getFreeResources(task.worker());
@@ -54,7 +54,7 @@ public final class ClaimChecks {
       if (fitCount == 0) {
         continue;
       }
-      WorkerUsage remaining = free.minus(task.addedUsage());
+      WorkerUsage remaining = claim.subtractHolds(task.worker(), free).minus(task.addedUsage());
       int lostCount =
           fitCount - (sharesPort(claim, task.resources()) ? 0 : claim.job.countFits(remaining));
       if (!claim.job.isSystemJob) {
@@ -86,7 +86,7 @@ public final class ClaimChecks {
   }
 
   private static boolean sharesPort(Claim claim, Resources resources) {
-    for (int port : claim.job.request.spec().getTask().getResources().getStaticPortsList()) {
+    for (int port : claim.job.getResources().getStaticPortsList()) {
       if (port != 0 && resources.getStaticPortsList().contains(port)) {
         return true;
       }
@@ -145,6 +145,7 @@ public final class ClaimChecks {
                   job.position != null
                       && job.position.workerClass().containsWorker(tenants.worker.id())
                       && job.countFits(share.free()) > 0
+                      && job.countFits(tenants.worker) > 0
                       && job.acceptsWorker(proposed.getState(), tenants))) {
         return true;
       }

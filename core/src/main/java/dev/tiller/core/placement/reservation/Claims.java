@@ -61,7 +61,7 @@ public final class Claims {
   private int workerIdLimit;
 
   /** {@code onReleased} gets each claim that ends or is scaled down after it has refused a task. */
-  public Claims(ProposedState proposed, WorkQueue work, Consumer<Claim> onReleased) {
+  Claims(ProposedState proposed, WorkQueue work, Consumer<Claim> onReleased) {
     this.proposed = proposed;
     this.work = work;
     this.onReleased = onReleased;
@@ -128,7 +128,7 @@ public final class Claims {
   }
 
   /** Forgets the job, which has stopped waiting: its claim, and its refusals by other claims. */
-  public void removeJob(WaitingJob job) {
+  void removeJob(WaitingJob job) {
     setClaim(job, 0);
     for (int index = 0; job.wasRefused && index < claims.size(); index++) {
       claims.get(index).conflicts.removeRefusal(job);
@@ -144,7 +144,7 @@ public final class Claims {
     }
   }
 
-  public boolean hasClaimBefore(long rank) {
+  boolean hasClaimBefore(long rank) {
     return !claims.isEmpty() && claims.getFirst().job.rank < rank;
   }
 
@@ -166,7 +166,7 @@ public final class Claims {
    * Only lowers the worker's counts, by arithmetic. A survey makes them exact when that matters.
    */
   @SuppressWarnings("ReferenceEquality")
-  public void recordChange(
+  void recordChange(
       int workerId, @Nullable WorkerState old, @Nullable WorkerState worker, boolean hasNewInfo) {
     workerIdLimit = Math.max(workerIdLimit, workerId + 1);
     if (claims.isEmpty()) {

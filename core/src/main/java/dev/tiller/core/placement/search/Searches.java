@@ -1,5 +1,6 @@
 package dev.tiller.core.placement.search;
 
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
@@ -8,8 +9,6 @@ import dev.tiller.core.model.Plan;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.placement.WaitingJob;
-import dev.tiller.core.placement.reservation.ClaimChecks;
-import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.reservation.QueuedPlan;
 import dev.tiller.core.placement.search.SearchState.Running;
 import dev.tiller.core.placement.search.SearchState.Scheduled;
@@ -30,8 +29,7 @@ public final class Searches {
   private final EvaluationDispatcher dispatcher;
   private final WorkQueue work;
   private final EarlyPlans earlyPlans;
-  private final Holds holds;
-  private final ClaimChecks claimChecks;
+  private final ReservationLedger ledger;
   private final FaultyWorkers faultyWorkers;
   private final ControllerCounters counters;
   private final NavigableSet<WaitingJob> periodicJobs = new TreeSet<>(DUE_ORDER);
@@ -45,16 +43,14 @@ public final class Searches {
       EvaluationDispatcher dispatcher,
       WorkQueue work,
       EarlyPlans earlyPlans,
-      Holds holds,
-      ClaimChecks claimChecks,
+      ReservationLedger ledger,
       FaultyWorkers faultyWorkers,
       ControllerCounters counters) {
     this.proposed = proposed;
     this.dispatcher = dispatcher;
     this.work = work;
     this.earlyPlans = earlyPlans;
-    this.holds = holds;
-    this.claimChecks = claimChecks;
+    this.ledger = ledger;
     this.faultyWorkers = faultyWorkers;
     this.counters = counters;
   }
@@ -102,9 +98,9 @@ public final class Searches {
     Evaluation.Builder evaluation =
         job.createEvaluation(proposed, faultyWorkers.getSuspectIds())
             .setBackground(background || job.isHuge())
-            .setAwaitedTaskCount(holds.getAwaitedTaskCount(job.name))
-            .setReservationCount(holds.countAllowedReservations(job));
-    job.excludesClaimedWorkers = claimChecks.prepareSearch(job, evaluation);
+            .setAwaitedTaskCount(ledger.holds.getAwaitedTaskCount(job.name))
+            .setReservationCount(ledger.starvation.countAllowedReservations(job));
+    job.excludesClaimedWorkers = ledger.claimChecks.prepareSearch(job, evaluation);
     boolean hasConflicts = !job.conflictingWorkerIds.isEmpty();
     counters.repeatedEvaluations.add(hasConflicts ? 1 : 0);
     int priority = work.getRunningPriority();
@@ -138,6 +134,9 @@ public final class Searches {
       setState(job, SearchState.IDLE);
     } else {
       setState(job, new Scheduled(proposed.getNowNanos() + next.delayNanos(), next.isPeriodic()));
+    }
+    if (!job.awaitsSearch()) {
+      ledger.holds.requestChecks(job.name);
     }
   }
 
