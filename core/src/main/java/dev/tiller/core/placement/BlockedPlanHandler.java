@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.placement.reservation.StarvationGuard;
 import com.google.common.base.CharMatcher;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
@@ -11,6 +10,7 @@ import dev.tiller.core.placement.preemption.PreemptionDeferrals;
 import dev.tiller.core.placement.preemption.Preemptions;
 import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.reservation.Holds;
+import dev.tiller.core.placement.reservation.StarvationGuard;
 import dev.tiller.core.placement.search.NextSearch;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;

@@ -1,11 +1,10 @@
 package dev.tiller.core.placement;
 
-import java.util.List;
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.placement.reservation.PendingOffers;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
@@ -14,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -283,7 +283,8 @@ final class CapacityOfferDispatcher {
       // Its match, or the timeout of that, makes the worker unassigned again.
       return null;
     }
-    WaitingJob job = worker != null && isPlaceable ? ledger.findFirstFit(worker, Long.MAX_VALUE) : null;
+    WaitingJob job =
+        worker != null && isPlaceable ? ledger.findFirstFit(worker, Long.MAX_VALUE) : null;
     if (job == null) {
       offers.removeWorker(workerId);
       ledger.holds.requestCheck(worker);

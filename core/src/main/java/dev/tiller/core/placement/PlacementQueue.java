@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -9,6 +8,7 @@ import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.placement.search.EarlyPlans;
 import dev.tiller.core.placement.search.EvaluationDispatcher;
 import dev.tiller.core.placement.search.MoveSearches;
@@ -54,10 +54,11 @@ public final class PlacementQueue implements PlacementRequests {
     ledger = new ReservationLedger(proposed, work, blockedJobs, classifier, this::requestSearch);
     earlyPlans = new EarlyPlans(proposed);
     searches =
-        new Searches(
-            proposed, dispatcher, work, earlyPlans, ledger, faultyWorkers, counters);
+        new Searches(proposed, dispatcher, work, earlyPlans, ledger, faultyWorkers, counters);
     waitingJobs = new WaitingJobs(proposed, searches, blockedJobs, ledger);
-    offerDispatcher = new CapacityOfferDispatcher(proposed, work, waitingJobs, blockedJobs, classifier, ledger, faultyWorkers);
+    offerDispatcher =
+        new CapacityOfferDispatcher(
+            proposed, work, waitingJobs, blockedJobs, classifier, ledger, faultyWorkers);
     moveSearches = new MoveSearches(proposed, dispatcher, jobQueue::markDirty);
   }
 

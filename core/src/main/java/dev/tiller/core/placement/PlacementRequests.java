@@ -1,7 +1,7 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.JobState;
 import java.util.List;

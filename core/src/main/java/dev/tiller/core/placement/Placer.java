@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -14,6 +13,7 @@ import dev.tiller.core.placement.reservation.Claims;
 import dev.tiller.core.placement.reservation.PendingOffers;
 import dev.tiller.core.placement.reservation.PlacementStep;
 import dev.tiller.core.placement.reservation.QueuedPlan;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.placement.search.NextSearch;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.HoldQueues;
@@ -345,7 +345,8 @@ public final class Placer {
     List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
     client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
     int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
-    ledger.offers.recordPlacements(offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
+    ledger.offers.recordPlacements(
+        offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
     if (placedCount == 0) {
       offerDispatcher.declineOffer(offer);
       // The worker now passes the job's rank, which its other request shares.

@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
@@ -17,6 +16,7 @@ import dev.tiller.core.placement.reservation.Claims;
 import dev.tiller.core.placement.search.SearchState;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.planner.Occupancies;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.ClusterState;

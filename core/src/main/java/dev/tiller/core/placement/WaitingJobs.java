@@ -1,11 +1,11 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;

@@ -1,6 +1,5 @@
 package dev.tiller.core.planner;
 
-import dev.tiller.core.model.Hold;
 import static dev.tiller.core.planner.WorkerCapacities.AVOIDED;
 import static dev.tiller.core.planner.WorkerCapacities.CONFLICTING;
 import static dev.tiller.core.planner.WorkerCapacities.FAILED;
@@ -11,6 +10,7 @@ import static dev.tiller.core.planner.WorkerCapacities.PORT_IN_USE;
 import static dev.tiller.core.planner.WorkerCapacities.UNRESPONSIVE;
 
 import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Occupancy;
 import dev.tiller.core.model.RecentPlacements;
 import dev.tiller.core.state.ClusterState;

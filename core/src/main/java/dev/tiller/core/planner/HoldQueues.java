@@ -1,10 +1,10 @@
 package dev.tiller.core.planner;
 
-import dev.tiller.core.state.WorkerUsage;
 import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -212,7 +212,8 @@ final class VictimSearch {
             new Host(
                 workerId,
                 estimate,
-                isHeld && !HoldQueues.mayEnqueue(earlierHolds, candidates.evaluation.getResources()),
+                isHeld
+                    && !HoldQueues.mayEnqueue(earlierHolds, candidates.evaluation.getResources()),
                 isHeld || ownHold != null,
                 promised,
                 computeShortfall(workerId, promised),

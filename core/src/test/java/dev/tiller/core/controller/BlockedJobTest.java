@@ -1,19 +1,19 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.CheckFailure;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Task;
 import static dev.tiller.core.controller.ControllerFixture.LOCAL_PLANNER_ID;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.RepairJob;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.planner.Effort;
 import dev.tiller.core.planner.Planner;

@@ -85,10 +85,7 @@ public final class Preemptions {
   private final ArrayDeque<Target> unfinishedTargets = new ArrayDeque<>();
 
   /** {@code onVictimStopped} gets the victim's job. */
-  public Preemptions(
-      ProposedState proposed,
-      Holds holds,
-      Consumer<String> onVictimStopped) {
+  public Preemptions(ProposedState proposed, Holds holds, Consumer<String> onVictimStopped) {
     this.proposed = proposed;
     this.holds = holds;
     this.onVictimStopped = onVictimStopped;

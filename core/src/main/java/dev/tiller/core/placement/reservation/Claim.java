@@ -1,11 +1,11 @@
 package dev.tiller.core.placement.reservation;
 
-import dev.tiller.core.planner.HoldQueues;
-import dev.tiller.core.state.WorkerState;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.placement.WaitingJob;
 import dev.tiller.core.placement.WorkerTenants;
+import dev.tiller.core.planner.HoldQueues;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import java.util.BitSet;
 import java.util.LinkedHashSet;

@@ -1,30 +1,31 @@
 package dev.tiller.core.placement.reservation;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.function.Consumer;
-import dev.tiller.core.planner.Fit;
-import java.util.HashMap;
-import dev.tiller.core.model.Hold;
-import dev.tiller.core.planner.HoldQueues;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
-import dev.tiller.core.planner.LongStops;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tiller.core.model.Placement;
 import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.planner.Ranks;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.Hold;
+import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.WaitingJob;
 import dev.tiller.core.placement.WaitingJobs;
-import dev.tiller.core.decision.Work;
-import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.WorkerChanges;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.HoldQueues;
+import dev.tiller.core.planner.LongStops;
+import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes and ends the reservations that are stored in workers' records. The index here follows the
  * records, so a hold survives a failover and no rollback.
@@ -125,7 +126,9 @@ public final class Holds {
     for (Hold hold : oldHolds) {
       proposed.addWork(worker.getSlotCount());
       WaitingJob job = findHolder(worker, hold, waitingJobs);
-      if (job == null || (isPaused && hold.getReservedTaskCount() > 0) || HoldQueues.countUnplacedTasks(worker, hold) == 0) {
+      if (job == null
+          || (isPaused && hold.getReservedTaskCount() > 0)
+          || HoldQueues.countUnplacedTasks(worker, hold) == 0) {
         continue;
       }
       // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.

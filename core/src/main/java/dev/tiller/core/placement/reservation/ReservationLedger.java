@@ -1,29 +1,30 @@
 package dev.tiller.core.placement.reservation;
 
-import dev.tiller.core.placement.WaitingJobs;
-import dev.tiller.core.state.AssignedSlot;
-import java.util.BitSet;
-import dev.tiller.core.placement.BlockedJobs;
-import java.util.function.Consumer;
-import dev.tiller.core.planner.Fit;
-import dev.tiller.core.model.Hold;
-import dev.tiller.core.planner.HoldQueues;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import dev.tiller.core.state.JobState;
-import java.util.List;
-import dev.tiller.core.placement.NewTask;
-import org.jspecify.annotations.Nullable;
-import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.planner.Ranks;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.placement.WaitingJob;
 import dev.tiller.core.controller.queue.WorkQueue;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.model.Hold;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.placement.BlockedJobs;
+import dev.tiller.core.placement.NewTask;
+import dev.tiller.core.placement.WaitingJob;
+import dev.tiller.core.placement.WaitingJobs;
 import dev.tiller.core.placement.WorkerChanges;
 import dev.tiller.core.placement.WorkerClassifier;
-import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.placement.WorkerTenants;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.HoldQueues;
+import dev.tiller.core.planner.Ranks;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All capacity that is kept for waiting jobs. Each reservation has its job's rank, and one rule
  * applies to all: a task may use only what the reservations before its rank leave.
@@ -91,7 +92,9 @@ public final class ReservationLedger {
             Fit.getDemand(job.getSpec().getTask().getResources()));
   }
 
-  /** Returns whether a job of a higher priority than that of {@code rank} has vacated the worker. */
+  /**
+   * Returns whether a job of a higher priority than that of {@code rank} has vacated the worker.
+   */
   public boolean hasVacatingJob(int workerId, long rank) {
     String jobName = vacatingJobNamesByWorker.get(workerId);
     JobState job = jobName == null ? null : proposed.getState().findVisibleJob(jobName);
@@ -126,7 +129,8 @@ public final class ReservationLedger {
    * it as placed. {@code job} is the task's, if that waits for workers.
    */
   public boolean admitTask(NewTask task, @Nullable WaitingJob job, long rank, long workLimit) {
-    return Fit.coversDemand(getUsableResources(task.worker(), task.jobName(), job, rank), task.addedUsage())
+    return Fit.coversDemand(
+            getUsableResources(task.worker(), task.jobName(), job, rank), task.addedUsage())
         && !hasPendingOffer(task.worker(), rank)
         && (!claims.hasClaimBefore(rank) || claimChecks.admitTask(task, job, rank, workLimit));
   }
@@ -138,9 +142,8 @@ public final class ReservationLedger {
 
   /** Returns whether the worker has anything but holds against {@code rank}. It only reads. */
   public boolean needsSerialCheck(int workerId, long rank) {
-    return claims.hasClaimBefore(rank)
-        || (blockedJobs.hasJobBefore(rank)
-            && (classifier.isAwaitingMatch(workerId) || offers.containsWorker(workerId)));
+    boolean mayBeOffered = classifier.isAwaitingMatch(workerId) || offers.containsWorker(workerId);
+    return claims.hasClaimBefore(rank) || (mayBeOffered && blockedJobs.hasJobBefore(rank));
   }
 
   /**

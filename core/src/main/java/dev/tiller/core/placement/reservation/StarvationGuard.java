@@ -1,31 +1,32 @@
 package dev.tiller.core.placement.reservation;
 
-import dev.tiller.core.planner.Fit;
-import java.util.Objects;
-import dev.tiller.core.planner.Ranks;
-import dev.tiller.core.state.AssignedSlot;
-import java.util.Comparator;
-import java.util.function.Consumer;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Hold;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.placement.WaitingJob;
+import dev.tiller.core.placement.WorkerChanges;
+import dev.tiller.core.placement.WorkerClass;
+import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.HoldQueues;
-import it.unimi.dsi.fastutil.ints.IntCollection;
+import dev.tiller.core.planner.Ranks;
+import dev.tiller.core.planner.ReservationSearch;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.function.IntPredicate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
-import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.planner.ReservationSearch;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Task;
+import java.util.Objects;
 import java.util.TreeSet;
-import dev.tiller.core.placement.WaitingJob;
-import dev.tiller.core.placement.WorkerChanges;
-import dev.tiller.core.placement.WorkerClass;
-import dev.tiller.core.state.WorkerState;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
 /**
  * Decides which overtaken jobs may hold workers until tasks end by themselves, and for how long.
  * journal/reservation-ledger.md has the reasons.
@@ -80,7 +81,9 @@ public final class StarvationGuard {
       history.turnoverNanos = proposed.getNowNanos();
       history.pauseEndNanos = Long.MIN_VALUE;
     }
-    if (worker != null && worker.hasHold() && worker.worker().getHold().getReservedTaskCount() > 0) {
+    if (worker != null
+        && worker.hasHold()
+        && worker.worker().getHold().getReservedTaskCount() > 0) {
       history = historiesByWorker.computeIfAbsent(workerId, _ -> new History());
       // Neither a change of the holder nor a restart in place is progress.
       if (reservationsByWorker.put(workerId, worker.worker().getHold()) == null
@@ -96,7 +99,8 @@ public final class StarvationGuard {
   /** A service's task that has crashed, or failed its health check, comes back. */
   private boolean isTurnover(AssignedSlot vacated) {
     Task task = vacated.slot().getTask();
-    return Slots.isStopping(task) && !Slots.isFailure(task.getStopReason())
+    return Slots.isStopping(task)
+        && !Slots.isFailure(task.getStopReason())
         && !ReservationSearch.isBatchTask(proposed.getState(), vacated);
   }
 

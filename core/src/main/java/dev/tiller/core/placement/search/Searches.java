@@ -1,6 +1,5 @@
 package dev.tiller.core.placement.search;
 
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
@@ -10,6 +9,7 @@ import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.placement.WaitingJob;
 import dev.tiller.core.placement.reservation.QueuedPlan;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.placement.search.SearchState.Running;
 import dev.tiller.core.placement.search.SearchState.Scheduled;
 import java.util.Comparator;
