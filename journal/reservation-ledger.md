@@ -47,3 +47,5 @@ Both seeds pass at 393d576c, and fail at 69bec94a, where they were traced. Ranki
   Why its turn was late was not found, and it is not fixed (N1220).
 
 ## Cost
+
+`core.placement` and the five planner files that read holds went from 5,936 to 5,899 lines. `Holds` went from 494 lines to two files, and the ledger's own file took code from four others.
