@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record WorkerChanges(
     IntTrie<WorkerState> oldWorkers, IntTrie<WorkerState> workers, List<Change> changes) {
   /**
+   * One changed worker.
+   *
    * @param old null if the worker has joined
    * @param worker null if it was removed
    * @param vacatedSlots the slots that have left the worker, as they were
