@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import dev.tiller.core.controller.commands.TaskReports;
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.TaskReport;
@@ -233,6 +234,18 @@ class ArchitectureTest {
                                 .replaceAll(".*\\.|OrBuilder$|\\$Builder$", "")
                             + "."
                             + access.getName().replaceFirst("Bytes$", ""))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void viewsReadTheDetailOfADownloadOnlyThroughTaskText() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.tiller.server.http..")
+        .and()
+        .doNotBelongToAnyOf(TaskText.class)
+        .should()
+        .callMethod(SlotDownload.class, "getDetail")
         .check(CLASSES);
   }
 

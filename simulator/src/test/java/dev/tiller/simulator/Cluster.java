@@ -44,6 +44,13 @@ final class Cluster {
       long latencyNanos,
       long wallOriginMillis,
       int minFetchLagEntryCount) {
+    /**
+     * Workers of a run with a negative seed download before a stop, and its jobs have artifacts.
+     */
+    boolean hasDownloads() {
+      return seed < 0;
+    }
+
     static Options createDefault(long seed, int serverCount, int workerCount) {
       return new Options(
           seed,
@@ -102,7 +109,8 @@ final class Cluster {
     }
     seedServers(ClusterState.EMPTY);
     for (int index = 0; index < options.workerCount(); index++) {
-      addMachine(createWorkerInfo(index));
+      WorkerInfo info = createWorkerInfo(index);
+      addMachine(options.hasDownloads() ? enablePrefetch(info) : info);
     }
   }
 
@@ -136,6 +144,12 @@ final class Cluster {
         .setPortCount(4)
         .addAttributes(Variable.newBuilder().setName("meta.rack").setValue("r" + index % 3))
         .addAttributes(Capabilities.createAttribute(Capabilities.PROMISES))
+        .build();
+  }
+
+  static WorkerInfo enablePrefetch(WorkerInfo info) {
+    return info.toBuilder()
+        .addAttributes(Capabilities.createAttribute(Capabilities.PREFETCH))
         .build();
   }
 

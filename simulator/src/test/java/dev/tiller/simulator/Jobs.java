@@ -59,6 +59,18 @@ final class Jobs {
     return spec;
   }
 
+  /**
+   * Gives the job one artifact. {@code behavior} is a query that {@link SimulatedRuntime} reads.
+   */
+  static JobSpec.Builder setArtifact(JobSpec.Builder spec, String sha256, String behavior) {
+    spec.getTaskBuilder()
+        .clearArtifacts()
+        .addArtifactsBuilder()
+        .setUrl("http://artifacts.test/file?" + behavior)
+        .setSha256(sha256);
+    return spec;
+  }
+
   /** Makes each task exit with code 1 after {@code runMillis}. */
   static JobSpec.Builder makeFailing(JobSpec.Builder spec, long runMillis) {
     return setVariable(

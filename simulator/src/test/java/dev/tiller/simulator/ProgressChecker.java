@@ -221,8 +221,16 @@ final class ProgressChecker {
     return task.getRevision() == job.getCurrentVersion().getRevision()
             || isRolloutHeld(job)
             || isBudgetSpent(job)
+            || isDownloadFailing(job, run.machine)
         ? null
         : "is outdated";
+  }
+
+  /** A system job's task keeps running while its worker cannot download for the successor. */
+  private static boolean isDownloadFailing(JobState job, Machine machine) {
+    return job.getSpec().getType() == JobType.SYSTEM
+        && job.getSpec().getTask().getArtifactsList().stream()
+            .anyMatch(artifact -> artifact.getUrl().endsWith("fail=" + machine.info.getName()));
   }
 
   /**

@@ -27,6 +27,16 @@ class RandomSeedsTest {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void fixedSeedsWithDownloadsKeepEveryGuarantee() {
+    assertThat(
+            LongStream.range(-SEED_COUNT / 4, 0)
+                .parallel()
+                .mapToObj(RandomSeedsTest::findFailure)
+                .filter(Objects::nonNull))
+        .isEmpty();
+  }
+
   /** N565: in this seed, a late canary made a rollout's status alternate without end. */
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

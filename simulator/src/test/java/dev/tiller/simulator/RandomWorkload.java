@@ -221,6 +221,10 @@ final class RandomWorkload {
         Jobs.setVariable(spec, SimulatedRuntime.UNHEALTHY_AFTER_MS, random.nextInt(800));
       }
     }
+    if (cluster.options.hasDownloads()) {
+      String failure = events.drawElement(List.of("", "", "", "", "&fail=*", "&fail=w1"));
+      Jobs.setArtifact(spec, "a" + random.nextInt(4), "delay=" + random.nextInt(1_500) + failure);
+    }
     if (events.drawPercent(12)) {
       Jobs.makeFailing(spec, random.nextInt(600));
     }

@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.protocol.wire.DownloadOrder;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.simulated.TaskObserver;
 import java.util.ArrayList;
@@ -40,7 +41,12 @@ final class TaskChecker {
     }
   }
 
+  /** A download that finished before a task needed it. */
+  record Download(Machine machine, DownloadOrder order, long endNanos) {}
+
   private record SlotKey(String jobName, int index) {}
+
+  final List<Download> downloads = new ArrayList<>();
 
   /** Selects the machines whose leases must never run out (P5). */
   Predicate<Machine> mustKeepLease = _ -> false;
@@ -90,6 +96,12 @@ final class TaskChecker {
       public void onTaskStopped(
           String workerName, TaskLaunch launch, StopReason reason, long nanos) {
         recordStop(runsByTaskId.get(launch.getTaskId()), reason);
+      }
+
+      @Override
+      public void onDownloaded(String workerName, DownloadOrder order) {
+        events.traceLine(() -> machine + " has downloaded for " + order.getJobName());
+        downloads.add(new Download(machine, order, events.getNowNanos()));
       }
     };
   }

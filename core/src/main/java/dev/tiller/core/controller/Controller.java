@@ -5,6 +5,7 @@ import dev.tiller.core.controller.commands.Admission;
 import dev.tiller.core.controller.commands.CommandConditions;
 import dev.tiller.core.controller.commands.CommandRecords;
 import dev.tiller.core.controller.commands.Commands;
+import dev.tiller.core.controller.commands.DownloadReports;
 import dev.tiller.core.controller.commands.JobCommands;
 import dev.tiller.core.controller.commands.KeyRetention;
 import dev.tiller.core.controller.commands.MembershipRequests;
@@ -330,6 +331,9 @@ public final class Controller {
     batch
         .getVolumeReportsList()
         .forEach(report -> VolumeReports.recordReport(proposed, queue, report));
+    batch
+        .getDownloadReportsList()
+        .forEach(report -> DownloadReports.recordReport(proposed, queue, report));
     return result;
   }
 

@@ -103,6 +103,13 @@ public sealed class ProposedState permits ProposedFork {
     return sequence;
   }
 
+  /**
+   * Returns whether no server proposes these decisions, so that no worker will download for them.
+   */
+  public boolean isPreview() {
+    return getServerId() == 0;
+  }
+
   public int getServerId() {
     return serverId;
   }

@@ -7,6 +7,8 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.placement.PlacementRequests;
+import dev.tiller.core.placement.search.Moves;
 import java.util.List;
 
 /** Turns the actions of one {@link JobDecision} into writes to the proposed state. */
@@ -16,13 +18,16 @@ final class ActionExecutor {
   private final TrackedJob tracked;
   private final JobEdit edit;
   private final VacancyFiller filler;
+  private final PlacementRequests placements;
 
   ActionExecutor(
       ProposedState proposed,
       JobGoal goal,
       TrackedJob tracked,
       JobEdit edit,
-      VacancyFiller filler) {
+      VacancyFiller filler,
+      PlacementRequests placements) {
+    this.placements = placements;
     this.proposed = proposed;
     this.goal = goal;
     this.tracked = tracked;
@@ -61,6 +66,16 @@ final class ActionExecutor {
       }
       case JobAction.UpdateTasksInPlace(List<Slot> slots, int maxCount) ->
           updateInPlace(slots, maxCount);
+      case JobAction.StartDownloads(List<Slot> slots, Moves updateMoves) ->
+          new DownloadStarter(proposed, goal, tracked, edit, placements)
+              .startDownloads(
+                  slots.stream().filter(slot -> !edit.hasEdited(slot.getIndex())).toList(),
+                  updateMoves);
+      case JobAction.CancelDownload(Slot slot) -> {
+        if (!edit.hasEdited(slot.getIndex())) {
+          edit.setDownload(slot, null);
+        }
+      }
       case JobAction.AddSuccessor(Slot slot) -> filler.addSuccessor(slot);
       case JobAction.StartOnOwnWorker(int index) -> filler.startOnOwnWorker(index);
       case JobAction.DiscardMoves() -> tracked.hasStaleMoves = true;

@@ -5,6 +5,7 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.placement.search.Moves;
 import java.util.List;
 
 /** One change that a {@link JobDecision} asks for. {@link ActionExecutor} makes it. */
@@ -41,6 +42,11 @@ public sealed interface JobAction {
    * worker.
    */
   record UpdateTasksInPlace(List<Slot> slots, int maxCount) implements JobAction {}
+
+  /** Lets the worker of each slot's next task download for it. See {@link DownloadStarter}. */
+  record StartDownloads(List<Slot> slots, Moves updateMoves) implements JobAction {}
+
+  record CancelDownload(Slot slot) implements JobAction {}
 
   /** Gives a stopping task a successor on its worker, if that fits. */
   record AddSuccessor(Slot slot) implements JobAction {}

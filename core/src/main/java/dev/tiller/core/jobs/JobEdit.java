@@ -15,6 +15,7 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -138,6 +139,12 @@ public final class JobEdit {
         slot.toBuilder()
             .setTask(slot.getTask().toBuilder().setExtra(goal.isExtra(slot.getIndex())))
             .build());
+    write.addUnreportedSlotIndexes(slot.getIndex());
+  }
+
+  void setDownload(Slot slot, SlotDownload.@Nullable Builder download) {
+    Slot.Builder edited = slot.toBuilder();
+    putSlot((download == null ? edited.clearDownload() : edited.setDownload(download)).build());
     write.addUnreportedSlotIndexes(slot.getIndex());
   }
 
@@ -283,7 +290,7 @@ public final class JobEdit {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
 
-    Slot placed = slot.setTask(task).clearDesiredRevision().build();
+    Slot placed = slot.setTask(task).clearDesiredRevision().clearDownload().build();
     putSlot(placed);
     if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {
       placements.requireWorker(workerId);

@@ -5,6 +5,7 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
 import dev.tiller.core.jobs.rollout.DesiredRevisions;
 import dev.tiller.core.jobs.versions.JobVersions;
+import dev.tiller.core.model.Downloads;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -12,6 +13,7 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.SlotOrBuilder;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -191,6 +193,11 @@ public record JobGoal(
     if (slot != null && isPinned(slot)) {
       WorkerState worker = state.findWorker(slot.getVolume().getWorkerName());
       return worker == null ? -1 : worker.id();
+    }
+    if (slot != null
+        && Downloads.isOnOtherWorker(slot, slot.getLastEnd().getWorkerId())
+        && slot.getDownload().getStatus() == SlotDownload.Status.FINISHED) {
+      return slot.getDownload().getWorkerId();
     }
     if (slot == null || !slot.hasLastEnd() || isAvoidingWorker(slot)) {
       return -1;

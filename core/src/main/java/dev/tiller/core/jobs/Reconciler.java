@@ -199,7 +199,8 @@ public final class Reconciler {
     if (!decision.actions().isEmpty()) {
       var edit = new JobEdit(proposed, goal, tracked, placements);
       var filler = new VacancyFiller(proposed, queue, goal, tracked, edit);
-      new ActionExecutor(proposed, goal, tracked, edit, filler).executeActions(decision.actions());
+      new ActionExecutor(proposed, goal, tracked, edit, filler, placements)
+          .executeActions(decision.actions());
       if (decision.actions().getFirst() instanceof JobAction.RolloutAction) {
         // The next decision sets again the timers that the job still needs.
         queue.cancelTimers(name);
@@ -429,11 +430,12 @@ public final class Reconciler {
               : new MoveDestinations(moves, proposed.getState().getLastTaskId(), proposed::addWork);
     }
     return SlotClassifier.create(
-        proposed.getState(),
-        goal,
-        tracked.rebalanceMoves,
-        proposed.getNowNanos(),
-        proposed.getWallMillis());
+            proposed.getState(),
+            goal,
+            tracked.rebalanceMoves,
+            proposed.getNowNanos(),
+            proposed.getWallMillis())
+        .setSkipsDownloads(proposed.isPreview());
   }
 
   /** Returns the tasks that an update must not replace in place, or null until they are known. */

@@ -44,11 +44,13 @@ import dev.tiller.core.jobs.counted.CountedClassifier;
 import dev.tiller.core.jobs.perworker.PerWorkerClassifier;
 import dev.tiller.core.jobs.rollout.CanaryHealth;
 import dev.tiller.core.model.CheckFailure;
+import dev.tiller.core.model.Downloads;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.RestartPolicy;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -108,6 +110,7 @@ public abstract class SlotClassifier {
       boolean retainsSlots,
       boolean needsManualPromotion,
       long rolloutVersion,
+      boolean hasRolloutFailed,
       RestartPolicy restart,
       int attemptGeneration,
       long progressDeadlineMillis,
@@ -127,6 +130,7 @@ public abstract class SlotClassifier {
   protected final int workPerSlot;
   protected long work;
   private long delayMillis;
+  private boolean skipsDownloads;
 
   /** {@code moves} are those of the job's rebalance, if they are known. */
   static SlotClassifier create(
@@ -162,12 +166,19 @@ public abstract class SlotClassifier {
                 && !job.record().getRollout().getPromoted()
                 && !spec.getUpdate().getAutoPromote(),
             job.record().getRollout().getVersion(),
+            job.record().getRollout().getStatus() == Rollout.Status.FAILED,
             spec.getRestart(),
             job.record().getAttemptGeneration(),
             spec.getUpdate().getProgressDeadlineMs(),
             spec.getSurgeAfterMs() > 0 && goal.allowsExtraSlots(),
             moves == null ? 0 : job.record().getRebalanceSequence(),
             this.moves);
+  }
+
+  /** See {@link dev.tiller.core.decision.ProposedState#isPreview}. */
+  SlotClassifier setSkipsDownloads(boolean skips) {
+    skipsDownloads = skips;
+    return this;
   }
 
   Inputs getInputs() {
@@ -219,7 +230,16 @@ public abstract class SlotClassifier {
               ? SURPLUS.mask | OBSOLETE.mask
               : 0;
     }
-    return flags | classifyByIndex(index, slot, extraCount);
+    flags |= classifyByIndex(index, slot, extraCount);
+    if (slot == null || skipsDownloads) {
+      return flags;
+    }
+    flags |= SlotDownloads.classifyDownload(state, goal, slot, flags);
+    if (SlotFlag.DOWNLOADING.isIn(flags)
+        && Downloads.isOnOtherWorker(slot, slot.getTask().getWorkerId())) {
+      delayMillis = Math.min(delayMillis, SlotDownloads.POLL_INTERVAL_MILLIS);
+    }
+    return flags;
   }
 
   /** Returns the flags that depend on whether the active job asks for the slot {@code index}. */

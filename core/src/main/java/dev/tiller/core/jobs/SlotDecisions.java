@@ -4,11 +4,13 @@ import com.google.common.collect.Comparators;
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
+import dev.tiller.core.model.Downloads;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -143,8 +145,56 @@ public final class SlotDecisions {
     // A task that may still complete its slot gets no successor before it has ended.
     boolean mayStay =
         !Objects.requireNonNull(facts.updateMoves()).contains(slot.getTask().getId())
+            && !Downloads.isOnOtherWorker(slot, slot.getTask().getWorkerId())
             && !EquivalentRevisions.isListed(goal.job(), slot.getTask().getRevision());
     decision.addSlotAction(slot.getIndex(), new JobAction.UpdateTask(slot, mayStay));
+  }
+
+  /**
+   * Starts the downloads that stops wait for. A job has no more of them at a time than it may start
+   * tasks. Those of an update run ahead of it. That of a drain waits for the budget, so that its
+   * worker is chosen with the earlier moves in view.
+   */
+  public void updateDownloads() {
+    if (!table.hasAny(SlotFlag.DOWNLOAD_DUE.mask | SlotFlag.DOWNLOAD_OBSOLETE.mask)) {
+      return;
+    }
+    forEachSlot(
+        SlotFlag.DOWNLOAD_OBSOLETE,
+        slot -> decision.addSlotAction(slot.getIndex(), new JobAction.CancelDownload(slot)));
+    List<Slot> dueSlots = new ArrayList<>();
+    if (budget.allowsMove()) {
+      int activeCount = 0;
+      for (int index = table.findNext(SlotFlag.DRAINING, 0);
+          index >= 0 && activeCount < goal.getSpec().getMaxUnavailable();
+          index = table.findNext(SlotFlag.DRAINING, index + 1)) {
+        if (table.hasFlag(index, SlotFlag.DOWNLOAD_DUE)) {
+          addDueSlot(dueSlots, index);
+        }
+        activeCount += table.hasFlag(index, SlotFlag.DOWNLOADED) ? 0 : 1;
+      }
+    }
+    if (facts.updateMoves() != null && budget.getRolloutAllowance() > 0) {
+      int limit = Math.min(budget.countAllowedDownloads(), JobEdit.MAX_SLOT_COUNT);
+      for (int index = table.findNext(SlotFlag.DOWNLOAD_DUE, 0);
+          index >= 0 && dueSlots.size() < limit;
+          index = table.findNext(SlotFlag.DOWNLOAD_DUE, index + 1)) {
+        if (!table.hasFlag(index, SlotFlag.DRAINING)) {
+          addDueSlot(dueSlots, index);
+        }
+      }
+    }
+    if (!dueSlots.isEmpty()) {
+      decision.addAction(
+          new JobAction.StartDownloads(
+              dueSlots, Objects.requireNonNullElse(facts.updateMoves(), Moves.NONE)));
+    }
+  }
+
+  private void addDueSlot(List<Slot> dueSlots, int index) {
+    if (!decision.hasSlotAction(index) && dueSlots.size() < JobEdit.MAX_SLOT_COUNT) {
+      dueSlots.add(facts.getSlot(index));
+    }
   }
 
   /** Returns whether the target revision can be tried first in a slot that is not deferred. */
@@ -215,13 +265,18 @@ public final class SlotDecisions {
 
   /**
    * Visits the slots with {@code flag} and no action, lowest first, while {@code condition} holds.
+   * An outdated or draining slot is visited only once its download has finished.
    */
   public void forEachSlot(
       SlotFlag flag, int indexLimit, BooleanSupplier condition, Consumer<Slot> action) {
-    for (int index = table.findNext(flag, 0);
+    boolean awaitsDownloads =
+        (flag == SlotFlag.OUTDATED || flag == SlotFlag.DRAINING)
+            && table.hasAny(SlotFlag.DOWNLOAD_DUE.mask | SlotFlag.DOWNLOADING.mask);
+    SlotFlag visited = awaitsDownloads ? SlotFlag.DOWNLOADED : flag;
+    for (int index = table.findNext(visited, 0);
         index >= 0 && index < indexLimit && !decision.isFull() && condition.getAsBoolean();
-        index = table.findNext(flag, index + 1)) {
-      if (!decision.hasSlotAction(index)) {
+        index = table.findNext(visited, index + 1)) {
+      if (!decision.hasSlotAction(index) && table.hasFlag(index, flag)) {
         action.accept(facts.getSlot(index));
       }
     }

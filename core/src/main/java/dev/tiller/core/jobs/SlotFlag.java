@@ -96,6 +96,18 @@ public enum SlotFlag {
   /** A rebalance moves it. */
   UNBALANCED,
 
+  // Regular slots that are outdated or draining have one of the next three. See SlotDownloads.
+  /** Its task's stop waits for no download. */
+  DOWNLOADED,
+  /** It needs a worker for the download of its next task. */
+  DOWNLOAD_DUE,
+  /** A worker is downloading for its next task. */
+  DOWNLOADING,
+  /** Its download has failed on the worker that has it. */
+  DOWNLOAD_FAILED,
+  /** It records a download, but its task is not about to stop. */
+  DOWNLOAD_OBSOLETE,
+
   // Other regular and extra slots.
   /** Its worker does not renew, so an order to stop would have no effect. */
   UNREACHABLE,

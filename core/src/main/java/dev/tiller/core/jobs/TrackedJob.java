@@ -24,6 +24,9 @@ public final class TrackedJob {
   /** Set together with {@link #rebalanceMoves}. */
   public @Nullable MoveDestinations destinations;
 
+  /** The latest search for the workers of downloads, until its answer is used. */
+  DownloadStarter.@Nullable Search destinationSearch;
+
   /** The result of {@link WorkerWatcher#getChangeCount} when the table was created. */
   final long workerChangeCount;
 

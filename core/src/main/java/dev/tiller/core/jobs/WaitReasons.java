@@ -4,6 +4,8 @@ import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.jobs.rollout.Rollouts;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotDownload;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -34,6 +36,17 @@ public final class WaitReasons {
     }
     String rule = goal.strategy().describeDrainRule();
     return rule != null ? rule : computeBudget(state, goal).describeMoveWait();
+  }
+
+  /** Returns a failing download that the stop of one of the job's tasks waits for, or null. */
+  public static @Nullable SlotDownload findFailingDownload(JobState job) {
+    return job.slots().toList().stream()
+        .filter(slot -> slot.hasTask() && !Slots.isStopping(slot.getTask()))
+        .map(Slot::getDownload)
+        .filter(download -> download.getStatus() != SlotDownload.Status.FINISHED)
+        .filter(download -> !download.getDetail().isEmpty())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the blocked reason of a job without vacancies, which is empty if it has none. */

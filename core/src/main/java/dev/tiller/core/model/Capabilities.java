@@ -34,6 +34,8 @@ public final class Capabilities {
    * at absolute paths, {@code sub_path}, env files, and references and dots in variables.
    */
   public static final String TASK_CONFIGURATION = "task_configuration";
+  /** The worker downloads what a slot's next task needs in advance. No job requires it. */
+  public static final String PREFETCH = "prefetch";
 
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
   public static final String RAW_CLOCK = "raw_clock";
@@ -61,6 +63,7 @@ public final class Capabilities {
           HOST_VOLUME,
           INPUTS,
           PORT_MAPPING,
+          PREFETCH,
           PROCESS_LIMIT,
           PROMISES,
           RAW_CLOCK,

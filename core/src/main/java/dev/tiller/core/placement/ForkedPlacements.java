@@ -3,6 +3,7 @@ package dev.tiller.core.placement;
 import dev.tiller.core.decision.ProposedFork;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Plan;
 import dev.tiller.core.placement.search.MoveSearches;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.planner.Fit;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,5 +111,10 @@ public final class ForkedPlacements implements PlacementRequests {
   @Override
   public void forgetMoves(String jobName) {
     namesWithoutMoves.add(jobName);
+  }
+
+  @Override
+  public void requestPlan(Evaluation.Builder evaluation, Consumer<Plan> onPlan) {
+    fork.requireSerial();
   }
 }

@@ -5,6 +5,7 @@ import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.EarlyPlan;
+import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
@@ -18,6 +19,7 @@ import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +170,11 @@ public final class PlacementQueue implements PlacementRequests {
   @Override
   public void forgetMoves(String jobName) {
     moveSearches.forgetMoves(jobName);
+  }
+
+  @Override
+  public void requestPlan(Evaluation.Builder evaluation, Consumer<Plan> onPlan) {
+    moveSearches.requestPlan(evaluation, onPlan);
   }
 
   public void addEarlyPlan(int serverId, EarlyPlan plan) {

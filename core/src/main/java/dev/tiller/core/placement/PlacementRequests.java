@@ -1,10 +1,14 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.placement.reservation.ReservationLedger;
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.JobState;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a job's step requests of the {@link PlacementQueue}, which all partitions share. */
@@ -42,4 +46,7 @@ public interface PlacementRequests {
   @Nullable Moves findMoves(JobState job, long key);
 
   void forgetMoves(String jobName);
+
+  /** Asks a planner, and marks the job dirty after {@code onPlan}. In a partition it throws. */
+  void requestPlan(Evaluation.Builder evaluation, Consumer<Plan> onPlan);
 }

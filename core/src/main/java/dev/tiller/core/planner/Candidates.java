@@ -98,6 +98,9 @@ final class Candidates implements AutoCloseable {
         recent.getWorkerIdsList().forEach(workerId -> addPeers(workerId, 1));
       }
     }
+    for (int i = 0; i < evaluation.getLeavingWorkerIdsCount(); i++) {
+      removePeer(evaluation.getLeavingWorkerIds(i));
+    }
     markWorkers(evaluation.getAvoidedWorkerIdsList(), AVOIDED);
     markWorkers(evaluation.getFailedWorkerIdsList(), FAILED);
     markWorkers(evaluation.getConflictingWorkerIdsList(), CONFLICTING);
@@ -120,6 +123,16 @@ final class Candidates implements AutoCloseable {
       }
       capacities.addPeers(workerId, count);
       capacities.setFlag(workerId, OCCUPIED, true);
+    }
+  }
+
+  private void removePeer(int workerId) {
+    if (attributes.containsWorker(workerId) && capacities.getPeerCount(workerId) > 0) {
+      capacities.addPeers(workerId, -1);
+      if (capacities.getPeerCount(workerId) == 0) {
+        peerWorkerIds.rem(workerId);
+        markedWorkerIds.add(workerId);
+      }
     }
   }
 

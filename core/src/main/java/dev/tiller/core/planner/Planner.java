@@ -92,6 +92,10 @@ public final class Planner {
             .build();
       }
       var search = new PlanSearch(candidates, preemptibleCapacities);
+      if (evaluation.getKind() == Evaluation.Kind.DESTINATIONS) {
+        search.placeTasks();
+        return plan.addAllWorkerIds(candidates.getChosenWorkerIds()).build();
+      }
       if (!placesTasks
           || search.placeTasks()
           || pendingPlans.isEmpty()

@@ -191,7 +191,10 @@ public final class StateBudget {
 
   private static long computeSlotGrowth(@Nullable Slot slot) {
     long byteCount =
-        slot == null ? 0 : chargeText(TaskTextLengths.getDetailLength(slot.getLastEnd()));
+        slot == null
+            ? 0
+            : chargeText(TaskTextLengths.getDetailLength(slot.getLastEnd()))
+                + chargeText(TaskTextLengths.getDetailLength(slot.getDownload()));
     for (int index = 0; slot != null && index < slot.getEarlierFailuresCount(); index++) {
       byteCount +=
           TASK_END_BYTES

@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 
@@ -9,6 +10,10 @@ public final class TaskTextLengths {
 
   static int getDetailLength(TaskEnd end) {
     return end.getDetail().length();
+  }
+
+  static int getDetailLength(SlotDownload download) {
+    return download.getDetail().length();
   }
 
   static int getActivityLength(Task task) {

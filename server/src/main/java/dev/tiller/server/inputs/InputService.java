@@ -36,6 +36,8 @@ public final class InputService {
   private final ServerNode node;
   private final StaleTasks staleTasks;
   private final InputSubscriptions subscriptions;
+  private final DownloadSync downloads;
+  private final CoalescedTask downloadTask;
   private final CoalescedTask requestTask;
   private final CoalescedTask timerTask;
   private final CoalescedTask sendTask;
@@ -51,11 +53,20 @@ public final class InputService {
     this.subscriptions =
         new InputSubscriptions(
             this::executeAndSend, node.getShares(), keyFile, node.getShares().clock().getAsLong());
+    this.downloads = new DownloadSync(executor, node, keyFile);
+    this.downloadTask = new CoalescedTask(executor, downloads::synchronizeWorkers);
     this.requestTask = new CoalescedTask(executor, this::answerRequests);
     this.timerTask = new CoalescedTask(executor, this::queueChanges);
   }
 
   public void onRequest(InputConnection connection, InputRequest request) {
+    if (request.hasDownloads()) {
+      executor.execute(() -> {
+        downloads.recordStatuses(connection, request.getDownloads());
+        downloadTask.scheduleRun();
+      });
+      return;
+    }
     pendingRequests.compute(
         connection,
         (_, pending) -> {
@@ -73,7 +84,10 @@ public final class InputService {
 
   public void onClosed(InputConnection connection) {
     pendingRequests.remove(connection);
-    executeAndSend(() -> subscriptions.removeConnection(connection));
+    executeAndSend(() -> {
+      subscriptions.removeConnection(connection);
+      downloads.removeConnection(connection);
+    });
   }
 
   /** A worker may ask for a task of which a faster gateway has told it. */
@@ -85,6 +99,7 @@ public final class InputService {
 
   public void handleTimer() {
     timerTask.scheduleRun();
+    downloadTask.scheduleRun();
   }
 
   private void queueChanges() {

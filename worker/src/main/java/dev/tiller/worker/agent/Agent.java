@@ -59,6 +59,7 @@ public final class Agent {
   private final PromiseRequester promises;
   private final InputTable inputs;
   private final VolumeTable volumes;
+  private final DownloadRelay downloads;
   private final FollowedHistory history;
 
   /**
@@ -116,6 +117,7 @@ public final class Agent {
     this.tasks = new TaskTable(driver, inputs, volumes);
     this.links =
         new GatewayLinks(config, historyStore, loop, random, connector, new LinkListener());
+    this.downloads = new DownloadRelay(config.info(), driver, links);
     this.promises = new PromiseRequester(loop, driver, links, tasks);
     this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
     this.earlierResults = new EarlierResults(driver, hedger);
@@ -128,6 +130,7 @@ public final class Agent {
   public void start() {
     driver.attachListener(this::recordReport).forEach(tasks::adoptTask);
     volumes.attachToStore();
+    downloads.attachToDriver();
     links.open();
   }
 
@@ -456,6 +459,7 @@ public final class Agent {
       sendRenewal();
       tasks.queueReportsSentBefore(Long.MAX_VALUE);
       inputs.requestAllInputs();
+      downloads.sendStatuses();
       fetcher.requestFromPrimary();
       reconcileTasks();
     }
@@ -493,6 +497,7 @@ public final class Agent {
         case REFUSAL -> recordRefusal(message.getRefusal());
         case TASK_INPUTS -> recordInputs(link, message.getTaskInputs());
         case VOLUME_MANIFESTS -> volumes.writeManifests(message.getVolumeManifests());
+        case DOWNLOAD_ORDERS -> downloads.recordOrders(link, message.getDownloadOrders());
         case LOG_REQUEST -> readLog(link, message.getLogRequest());
         case PROBE ->
             link.sendMessage(WorkerMessage.newBuilder().setProbe(message.getProbe()).build());

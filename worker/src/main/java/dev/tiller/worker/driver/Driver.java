@@ -91,6 +91,9 @@ public interface Driver {
    */
   default void addSecretValues(long taskId, List<String> values) {}
 
+  /** Only a worker with the capability {@code prefetch} may use the result. */
+  Prefetcher getPrefetcher();
+
   /** Returns the unreleased final reports of earlier incarnations, each with its incarnation. */
   default List<TaskReport> listEarlierResults() {
     return List.of();

@@ -3,6 +3,7 @@ package dev.tiller.worker.driver;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.DownloadOrder;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
 
@@ -58,7 +59,25 @@ public interface TaskRuntime {
     void onExited(StopReason reason, int exitCode, String detail);
   }
 
+  /** Receives the events of one attempt to download, never from within {@link #startDownload}. */
+  interface DownloadListener {
+    /** The attempt continues after a transient failure. */
+    void onRetry(String detail);
+
+    void onFailed(String detail);
+
+    void onFinished();
+  }
+
   TaskProcess createProcess(TaskLaunch launch, ProcessListener listener);
+
+  /**
+   * Returns an action that cancels the download and its events. Until it runs, what was downloaded
+   * stays on the worker.
+   */
+  default Runnable startDownload(DownloadOrder order, DownloadListener listener) {
+    throw new UnsupportedOperationException("the runtime lacks the capability prefetch");
+  }
 
   /** Keeps a task's final report beyond the end of the supervisor. Does not block. */
   default void storeResult(TaskReport result) {}

@@ -11,6 +11,7 @@ import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.DownloadOrders;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop.Timer;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
@@ -61,6 +62,7 @@ public final class TaskSupervisor implements Driver {
   private final EventLoop loop;
   private final TaskRuntime runtime;
   private final Executor reportExecutor;
+  private final OrderedDownloads downloads;
   private final Long2ObjectOpenHashMap<SupervisedTask> tasks = new Long2ObjectOpenHashMap<>();
 
   /** Counts the tasks that have been neither killed nor seen to exit. */
@@ -90,6 +92,7 @@ public final class TaskSupervisor implements Driver {
     this.reportExecutor = reportExecutor;
     this.loop = loop;
     this.runtime = runtime;
+    this.downloads = new OrderedDownloads(loop, runtime);
     this.promisedUntilNanos = loop.readRawNanos();
   }
 
@@ -97,6 +100,11 @@ public final class TaskSupervisor implements Driver {
   public List<RetainedTask> attachListener(Consumer<TaskReport> listener) {
     this.listener = report -> reportExecutor.execute(() -> listener.accept(report));
     return listTasks();
+  }
+
+  @Override
+  public Prefetcher getPrefetcher() {
+    return downloads;
   }
 
   public boolean hasTask(long taskId) {
@@ -223,6 +231,8 @@ public final class TaskSupervisor implements Driver {
    */
   public void simulateCrash() {
     listener = _ -> {};
+    downloads.attachDownloadListener(_ -> {});
+    downloads.setDownloadOrders(DownloadOrders.getDefaultInstance());
     if (leaseTimer != null) {
       leaseTimer.cancel();
     }

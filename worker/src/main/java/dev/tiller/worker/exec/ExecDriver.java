@@ -8,10 +8,14 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.DownloadOrders;
+import dev.tiller.protocol.wire.DownloadStatuses;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.Driver;
+import dev.tiller.worker.driver.Driver.RetainedTask;
+import dev.tiller.worker.driver.Prefetcher;
 import dev.tiller.worker.supervisor.AttachedTasks;
 import dev.tiller.worker.supervisor.MessageChannel;
 import dev.tiller.worker.supervisor.StoredResults;
@@ -44,7 +48,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The {@code exec} driver: one connection to the supervisor process, which runs the tasks. */
-public final class ExecDriver implements Driver, AutoCloseable {
+public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ExecDriver.class);
 
   /** Past both, the agent must stop renewing, or it would attract tasks that cannot start. */
@@ -62,6 +66,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
   private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
   private List<RetainedTask> retainedTasks;
+  private Consumer<DownloadStatuses> downloadListener = _ -> {};
 
   ExecDriver(
       MessageChannel<SupervisorEvent> channel,
@@ -245,12 +250,16 @@ public final class ExecDriver implements Driver, AutoCloseable {
         if (callback != null) {
           loop.execute(() -> callback.accept(reply));
         }
+      } else if (event.hasDownloadStatuses()) {
+        DownloadStatuses statuses = event.getDownloadStatuses();
+        loop.execute(() -> downloadListener.accept(statuses));
       } else if (event.hasLeasesExtended()) {
         unansweredExtensionCount.decrementAndGet();
       }
     }
     // Frees the agent and its content before the next agent attaches.
     loop.execute(() -> listener = _ -> {});
+    loop.execute(() -> downloadListener = _ -> {});
   }
 
   /** Returns a reader that passes exec requests to the supervisor, and the rest to {@code logs}. */
@@ -377,6 +386,21 @@ public final class ExecDriver implements Driver, AutoCloseable {
               .setAddSecretValues(
                   SecretValues.newBuilder().setTaskId(taskId).addAllValues(values)));
     }
+  }
+
+  @Override
+  public Prefetcher getPrefetcher() {
+    return this;
+  }
+
+  @Override
+  public void attachDownloadListener(Consumer<DownloadStatuses> listener) {
+    downloadListener = listener;
+  }
+
+  @Override
+  public void setDownloadOrders(DownloadOrders orders) {
+    sendRequest(SupervisorRequest.newBuilder().setDownloadOrders(orders));
   }
 
   /** Deletes the volumes' directories whose names end in these ids. Any thread may call it. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Variable;
+import dev.tiller.protocol.wire.DownloadOrder;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
@@ -13,6 +14,8 @@ import dev.tiller.worker.driver.TaskRuntime.HealthListener;
 import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code simulated} driver's tasks: timers whose behavior the task's environment describes. */
@@ -28,6 +31,12 @@ public final class SimulatedRuntime implements TaskRuntime {
 
   /** The health check fails from this many milliseconds after the start. By default it passes. */
   public static final String UNHEALTHY_AFTER_MS = "TILLER_SIMULATED_UNHEALTHY_AFTER_MS";
+
+  /**
+   * A download before a stop takes the milliseconds that an artifact's URL names as "delay=N", and
+   * fails on the workers that it names as "fail=NAME", or on all with "fail=*".
+   */
+  private static final Pattern DOWNLOAD_DELAY = Pattern.compile("delay=(\\d{1,9})");
 
   private static final int NEVER = -1;
   private static final int SIGTERM_EXIT_CODE = 143;
@@ -46,6 +55,24 @@ public final class SimulatedRuntime implements TaskRuntime {
   @Override
   public TaskProcess createProcess(TaskLaunch launch, ProcessListener listener) {
     return new SimulatedProcess(launch, listener);
+  }
+
+  @Override
+  public Runnable startDownload(DownloadOrder order, DownloadListener listener) {
+    String url = order.getArtifactsCount() == 0 ? "" : order.getArtifacts(0).getUrl();
+    Matcher delay = DOWNLOAD_DELAY.matcher(url);
+    Timer timer =
+        loop.scheduleAction(
+            MILLISECONDS.toNanos(delay.find() ? Long.parseLong(delay.group(1)) : 0),
+            () -> {
+              if (url.contains("fail=*") || url.contains("fail=" + workerName)) {
+                listener.onFailed("the simulated download failed on " + workerName);
+              } else {
+                observer.onDownloaded(workerName, order);
+                listener.onFinished();
+              }
+            });
+    return timer::cancel;
   }
 
   /** Simulated tasks run on the supervisor's own loop, so none can outlive it. */

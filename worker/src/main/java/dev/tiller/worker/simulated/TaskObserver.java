@@ -2,6 +2,7 @@ package dev.tiller.worker.simulated;
 
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.protocol.wire.DownloadOrder;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
 
@@ -34,4 +35,6 @@ public interface TaskObserver {
   /** {@code files} are the rendered files that have changed. */
   default void onFilesUpdated(
       String workerName, TaskLaunch launch, List<InlineFile> files, long nanos) {}
+
+  default void onDownloaded(String workerName, DownloadOrder order) {}
 }

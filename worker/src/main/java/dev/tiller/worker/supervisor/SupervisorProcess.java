@@ -6,6 +6,7 @@ import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.DownloadOrder;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.Driver.RetainedTask;
 import dev.tiller.worker.driver.SharedContent;
@@ -128,6 +129,13 @@ public final class SupervisorProcess implements TaskRuntime {
     return new TaskExecution(new TaskContext(launch, settings, directory), services, listener);
   }
 
+  @Override
+  public Runnable startDownload(DownloadOrder order, DownloadListener listener) {
+    var attempt = new DownloadAttempt(order, settings, directory, services, listener);
+    Thread.startVirtualThread(attempt::runDownloads);
+    return attempt::cancelDownloads;
+  }
+
   private void deleteVolumes(List<Long> volumeIds) {
     volumeIdsToDelete.addAll(volumeIds);
     collectionRequests.release();
@@ -246,6 +254,7 @@ public final class SupervisorProcess implements TaskRuntime {
             update.getSignalsList(),
             update.getSecretValuesList());
       }
+      case DOWNLOAD_ORDERS -> tasks.getPrefetcher().setDownloadOrders(request.getDownloadOrders());
       case DELETE_VOLUMES -> deleteVolumes(request.getDeleteVolumes().getVolumeIdsList());
       case ADD_SECRET_VALUES -> services.secrets().addValues(request.getAddSecretValues());
       case RELEASE_TASK_ID -> {
@@ -296,6 +305,10 @@ public final class SupervisorProcess implements TaskRuntime {
             .addAllFeatures(Capabilities.FEATURES);
     tasks.findLeaseStartNanos().ifPresent(attached::setLeaseStartNanos);
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));
+    tasks
+        .getPrefetcher()
+        .attachDownloadListener(
+            statuses -> sendEvent(SupervisorEvent.newBuilder().setDownloadStatuses(statuses)));
   }
 
   private void stopTasksWithPorts(Set<Integer> ports) {

@@ -3,6 +3,7 @@ package dev.tiller.worker.supervisor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.model.Downloads;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespaces;
@@ -216,7 +217,7 @@ public final class TaskExecution implements TaskProcess {
     services.processBudget().reserveProcesses(getNamespace(), commandCount + downloadCount);
     reservedProcessCount = commandCount + downloadCount;
     Consumer<String> progress = activity -> runOnLoop(() -> listener.onPreparing(activity));
-    downloads.waitForDownloads(commands, progress, cancellation);
+    downloads.waitForDownloads(Downloads.listImages(task.getTemplate()), progress, cancellation);
     // Artifacts are unpacked by one further command.
     releaseProcesses(Math.max(0, downloadCount - 1));
     services.hostVolumeProbes().waitForVolumes(task, progress, cancellation);

@@ -62,6 +62,9 @@ public final class CountedDecider implements Rollouts.Rules {
     if (facts.mayStart()) {
       slots.startLocalTasks();
     }
+    if (facts.mayReplace()) {
+      slots.updateDownloads();
+    }
     if (facts.mayStop()) {
       // Extra slots end last, because each stop above may need one. While a slot finds no worker
       // they last only for the progress deadline, because they may hold the only capacity.

@@ -47,11 +47,18 @@ public final class PerWorkerDecider implements Rollouts.Rules {
     if (facts.mayStart()) {
       slots.startLocalTasks();
     }
+    if (facts.mayReplace()) {
+      slots.updateDownloads();
+    }
   }
 
   @Override
   public boolean hasUpdatedAllSlots(boolean isOverdue) {
-    return !table.hasAny(SlotFlag.AWAITED.mask) && !hasFailedOnManyWorkers(table);
+    // A few workers whose download fails keep their tasks, and are updated once it succeeds.
+    int awaitedCount = table.getCount(SlotFlag.AWAITED);
+    return awaitedCount
+            <= Math.min(table.getCount(SlotFlag.DOWNLOAD_FAILED), getFailureLimit(table))
+        && !hasFailedOnManyWorkers(table);
   }
 
   @Override

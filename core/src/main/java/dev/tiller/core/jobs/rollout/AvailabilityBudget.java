@@ -2,6 +2,7 @@ package dev.tiller.core.jobs.rollout;
 
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.jobs.SlotClassifier;
+import dev.tiller.core.jobs.SlotDownloads;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
 import dev.tiller.core.model.JobSpec;
@@ -9,6 +10,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
 import java.util.Objects;
@@ -149,6 +151,15 @@ public final class AvailabilityBudget {
         vacantSlots.stream().filter(slot -> slot.getUnhealthyStopAtMs() < lastStartMillis).count();
   }
 
+  /** Returns how many more downloads the rollout may start. It passes a few that have failed. */
+  public int countAllowedDownloads() {
+    int passedCount =
+        Math.min(
+            table.getCount(SlotFlag.DOWNLOAD_FAILED),
+            FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR)));
+    return getUpdateLimit() - (table.getCount(SlotFlag.DOWNLOADING) - passedCount);
+  }
+
   /** Records that an available task was told to stop. */
   public void recordStop() {
     stoppedCount++;
@@ -202,7 +213,7 @@ public final class AvailabilityBudget {
 
   private @Nullable String describeWait(String limitName, int limit) {
     if (allowsStop(limit)) {
-      return null;
+      return SlotDownloads.describeWait(table);
     }
     if (spareCount < surgeCount && goal.isFallbackDisabled()) {
       return "the previous version cannot start in an extra slot; set canary or max_surge to 0";

@@ -7,6 +7,7 @@ import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.jobs.JobGoal;
 import dev.tiller.core.jobs.JobTimers;
 import dev.tiller.core.jobs.JobTimers.Timer;
+import dev.tiller.core.jobs.SlotDownloads;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
 import dev.tiller.core.jobs.versions.AutomaticReverts;
@@ -144,8 +145,17 @@ public final class Rollouts {
         slotCount == 0
             ? NO_ELIGIBLE_WORKER
             : "%d of %d are healthy".formatted(table.getCount(SlotFlag.UPDATED), slotCount);
+    Rollout.Builder cause = Rollout.newBuilder();
+    String wait = SlotDownloads.describeWait(table);
+    if (wait != null) {
+      progress += "; still " + wait;
+    }
+    Slot failed = SlotDownloads.findFailure(goal.job(), table);
+    if (failed != null) {
+      cause.setFailedTask(TaskEnd.newBuilder().setDetail(failed.getDownload().getDetail()));
+    }
     return new JobAction.FailRollout(
-        Rollout.newBuilder()
+        cause
             .setDetail(
                 "no task became healthy within progress_deadline=%dms; %s"
                     .formatted(goal.getSpec().getUpdate().getProgressDeadlineMs(), progress))

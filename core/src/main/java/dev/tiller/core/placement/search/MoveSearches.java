@@ -4,6 +4,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Plan;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.placement.WaitingJob;
 import dev.tiller.core.planner.Fit;
@@ -54,6 +55,13 @@ public final class MoveSearches {
     if (search != null) {
       dispatcher.cancelEvaluation(search.evaluationId());
     }
+  }
+
+  /** Unlike the moves of a job, this plan is not kept. */
+  public void requestPlan(Evaluation.Builder evaluation, Consumer<Plan> onPlan) {
+    String jobName = evaluation.getJobName();
+    dispatcher.dispatchEvaluation(
+        evaluation, /* prefersLocal= */ true, onPlan.andThen(_ -> onAnswered.accept(jobName)));
   }
 
   /** Returns null if the job has no moves, which needs no planner. */

@@ -27,6 +27,7 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
@@ -238,7 +239,7 @@ public final class JobViews {
     Rollout.Status status = rollout.getStatus();
     String waitReason =
         hasOutdatedTask && status == Rollout.Status.RUNNING
-            ? WaitReasons.explainRollout(state, job)
+            ? appendDownloadFailure(WaitReasons.explainRollout(state, job), job, visibility)
             : null;
     return new RolloutProgress(
         RolloutStatus.valueOf(status.name()),
@@ -249,6 +250,15 @@ public final class JobViews {
         zeroToNull(rollout.getFailedVersion()),
         emptyToNull(explainRolloutFailure(rollout, visibility)),
         waitReason);
+  }
+
+  /** Adds the cause of a failing download to {@code waitReason}, unless that is null. */
+  static @Nullable String appendDownloadFailure(
+      @Nullable String waitReason, JobState job, Visibility visibility) {
+    SlotDownload download = waitReason == null ? null : WaitReasons.findFailingDownload(job);
+    return waitReason == null || download == null
+        ? waitReason
+        : TaskText.ofDetail(download).appendTo(waitReason, "; ", visibility);
   }
 
   /** The stored detail has the failed task's exit code. Without one, its text is the only cause. */

@@ -57,7 +57,7 @@ public sealed interface TaskEntry {
           }
         });
     Rollout rollout = job.record().getRollout();
-    if (rollout.hasFailedTask()) {
+    if (rollout.getFailedTask().getTaskId() != 0) {
       var failed = new Ended(job.name(), rollout.getFailedSlotIndex(), rollout.getFailedTask(), 0);
       if (!failed.isRecordedInSlot(job)) {
         action.accept(failed);

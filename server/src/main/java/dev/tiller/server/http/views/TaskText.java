@@ -1,5 +1,6 @@
 package dev.tiller.server.http.views;
 
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import java.util.regex.Pattern;
@@ -39,6 +40,10 @@ public final class TaskText {
 
   static TaskText ofDetail(TaskEnd end) {
     return new TaskText(end.getDetail());
+  }
+
+  static TaskText ofDetail(SlotDownload download) {
+    return new TaskText(download.getDetail());
   }
 
   static TaskText ofActivity(Task task) {

@@ -129,7 +129,8 @@ public final class WorkerViews {
 
   /** Names the limit that a move waits for, and why the job's other slots do not recover. */
   private static String explainMoveWait(ClusterState state, JobState job, Visibility visibility) {
-    String limit = WaitReasons.explainMove(state, job);
+    String limit =
+        JobViews.appendDownloadFailure(WaitReasons.explainMove(state, job), job, visibility);
     if (limit == null) {
       return "about to stop";
     }

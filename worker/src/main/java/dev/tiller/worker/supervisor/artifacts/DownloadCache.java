@@ -1,5 +1,8 @@
 package dev.tiller.worker.supervisor.artifacts;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -29,9 +33,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds images and artifacts, each in a directory named after its hash. Every download has its own
- * thread, so none waits for another. Thread-safe.
+ * thread, and waits only for those of its namespace from the same host. Thread-safe.
  */
 public final class DownloadCache {
+  /** Of one namespace from one host. skopeo fetches up to six layers in each. */
+  static final int MAX_TRANSFER_COUNT = 4;
+
   static final int MAX_UNUSED_COUNT = 20;
   static final Duration MAX_UNUSED_AGE = Duration.ofDays(3);
 
@@ -103,6 +110,11 @@ public final class DownloadCache {
   /** Marks this supervisor's temporary directories, which their own threads delete. */
   private final String ownPrefix = TEMPORARY_PREFIX + UUID.randomUUID() + "-";
 
+  private final LoadingCache<String, Semaphore> permitsBySource =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(() -> new Semaphore(MAX_TRANSFER_COUNT)));
+
   // Guarded by this.
   private final Table<String, String, Entry> entriesByKeyAndSource = HashBasedTable.create();
   private final Multiset<Path> pinnedEntries = HashMultiset.create();
@@ -137,6 +149,10 @@ public final class DownloadCache {
         closeEntry(key, source, entry);
       }
     };
+  }
+
+  Semaphore getTransferPermits(String source) {
+    return permitsBySource.getUnchecked(source);
   }
 
   public Pin createPin() {

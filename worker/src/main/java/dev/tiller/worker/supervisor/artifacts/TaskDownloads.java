@@ -14,7 +14,6 @@ import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.TaskExecution;
 import dev.tiller.worker.supervisor.artifacts.TransferRetrier.Timeouts;
 import dev.tiller.worker.supervisor.process.Programs;
-import dev.tiller.worker.supervisor.process.TaskCommand;
 import dev.tiller.worker.supervisor.sandbox.ContainerUsers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** The images and artifacts of one task, which stay in the cache until {@link #close}. */
@@ -62,18 +62,16 @@ public final class TaskDownloads implements AutoCloseable {
 
   /** Downloads everything at once, and tells {@code progress} what it waits for. */
   public void waitForDownloads(
-      List<TaskCommand> commands, Consumer<String> progress, CompletableFuture<?> cancellation)
+      List<String> images, Consumer<String> progress, CompletableFuture<?> cancellation)
       throws IOException {
-    for (TaskCommand command : commands) {
-      if (!command.image().isEmpty()) {
-        ImageReference image = ImageReference.parse(command.image());
-        addItem(
-            getImageKey(command.image()),
-            // Another job's wrong password must not fail this task.
-            command.image() + " " + credentials.authFile(),
-            "pulling image " + image.withSha256(""),
-            (directory, unused, onRetry) -> pullImage(image, directory, unused, onRetry));
-      }
+    for (String reference : images) {
+      ImageReference image = ImageReference.parse(reference);
+      addItem(
+          getImageKey(reference),
+          // Another job's wrong password must not fail this task.
+          reference + " " + credentials.authFile(),
+          "pulling image " + image.withSha256(""),
+          (directory, unused, onRetry) -> pullImage(image, directory, unused, onRetry));
     }
     for (Artifact artifact : task.getTemplate().getArtifactsList()) {
       addItem(
@@ -113,6 +111,12 @@ public final class TaskDownloads implements AutoCloseable {
       var _ = content.handle((_, failure) -> failure != null && all.complete(null));
     }
     return all;
+  }
+
+  public boolean isRetrying() {
+    return itemsByKey.values().stream()
+        .map(Item::use)
+        .anyMatch(use -> !use.whenAvailable().isDone() && use.findRetryCause().isPresent());
   }
 
   /** Names the first item that is being retried, or else the first that is missing. */
@@ -189,7 +193,7 @@ public final class TaskDownloads implements AutoCloseable {
       CompletableFuture<?> cancellation,
       Consumer<String> onRetry)
       throws IOException {
-    new TransferRetrier(Timeouts.DEFAULT, directory, cancellation)
+    createRetrier(URI.create("//" + image.repository()), directory, cancellation)
         .runTransfer(new ImageTransfer(programs, image, credentials, directory), onRetry);
 
     List<String> unpack = new ArrayList<>(List.of("umoci", "--log=error", "raw", "unpack"));
@@ -220,7 +224,7 @@ public final class TaskDownloads implements AutoCloseable {
       CompletableFuture<?> cancellation,
       Consumer<String> onRetry)
       throws IOException {
-    new TransferRetrier(Timeouts.DEFAULT, directory, cancellation)
+    createRetrier(URI.create(artifact.getUrl()), directory, cancellation)
         .runTransfer(new ArtifactTransfer(programs, artifact.getUrl(), directory), onRetry);
     Files.delete(directory.resolve(ArtifactTransfer.OPTIONS_FILE));
     Path file = directory.resolve(ARTIFACT_FILE);
@@ -230,6 +234,12 @@ public final class TaskDownloads implements AutoCloseable {
           "its sha256 is %s, expected %s".formatted(sha256, artifact.getSha256()));
     }
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+  }
+
+  private TransferRetrier createRetrier(
+      URI source, Path directory, CompletableFuture<?> cancellation) {
+    Semaphore permits = cache.getTransferPermits(getNamespaceKey() + " " + source.getAuthority());
+    return new TransferRetrier(Timeouts.DEFAULT, permits, directory, cancellation);
   }
 
   private void runProgram(List<String> command, Path directory, CompletableFuture<?> cancellation)

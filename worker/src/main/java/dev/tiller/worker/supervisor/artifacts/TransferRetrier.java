@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -54,11 +55,15 @@ final class TransferRetrier {
   private static final int MAX_ERROR_LENGTH = 400;
 
   private final Timeouts timeouts;
+  private final Semaphore permits;
   private final File directory;
   private final CompletableFuture<?> cancellation;
   private Duration stallTimeout;
 
-  TransferRetrier(Timeouts timeouts, Path directory, CompletableFuture<?> cancellation) {
+  /** Each attempt holds one of {@code permits}. */
+  TransferRetrier(
+      Timeouts timeouts, Semaphore permits, Path directory, CompletableFuture<?> cancellation) {
+    this.permits = permits;
     this.timeouts = timeouts;
     this.directory = directory.toFile();
     this.cancellation = cancellation;
@@ -93,6 +98,17 @@ final class TransferRetrier {
 
   /** Returns the cause of a transient failure, or nothing after a success. */
   private Optional<String> runAttempt(Transfer transfer) throws IOException {
+    while (!Uninterruptibles.tryAcquireUninterruptibly(permits, POLL_INTERVAL)) {
+      checkCancellation();
+    }
+    try {
+      return runProcess(transfer);
+    } finally {
+      permits.release();
+    }
+  }
+
+  private Optional<String> runProcess(Transfer transfer) throws IOException {
     checkCancellation();
     Process process = transfer.startProcess();
     try (InputStream input = process.getInputStream()) {

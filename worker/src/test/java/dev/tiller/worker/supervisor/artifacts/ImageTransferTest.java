@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,7 +147,7 @@ final class ImageTransferTest {
                 .getImage("tools")
                 .replace("127.0.0.1", "localhost")
                 .replace("/test/", "/absent/"));
-    new TransferRetrier(Timeouts.DEFAULT, directory, new CompletableFuture<>())
+    new TransferRetrier(Timeouts.DEFAULT, new Semaphore(1), directory, new CompletableFuture<>())
         .runTransfer(
             new ImageTransfer(new DownloadPrograms(settings), image, credentials, directory),
             cause -> {

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -42,6 +44,7 @@ final class TransferRetrierTest {
   private final ExecSettings.Builder settings = ExecSettings.newBuilder();
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
   private final List<String> causes = new ArrayList<>();
+  private final Semaphore permits = new Semaphore(1);
 
   @BeforeAll
   static void startRegistry(@TempDir Path registryDirectory) throws IOException {
@@ -159,6 +162,28 @@ final class TransferRetrierTest {
     TestGateway.waitUntil("the helper's exit", () -> !Files.exists(executable));
   }
 
+  @Test
+  void transferWaitsForAPermitAndHoldsNoneBetweenAttempts() throws Exception {
+    stallFirstResponse();
+    Transfer transfer = createArtifactTransfer();
+    List<Integer> permitCounts = new ArrayList<>();
+    permits.acquire();
+    var download =
+        new FutureTask<>(() -> {
+          runTransfer(SHORT_STALL, transfer, _ -> permitCounts.add(permits.availablePermits()));
+          return true;
+        });
+    Thread.ofPlatform().start(download);
+
+    TestGateway.waitUntil("the wait for a permit", permits::hasQueuedThreads);
+    assertThat(directory).isEmptyDirectory();
+    permits.release();
+    download.get();
+
+    assertThat(permitCounts).containsOnly(1);
+    assertThat(permits.availablePermits()).isEqualTo(1);
+  }
+
   private void stallFirstResponse() {
     proxy.fault =
         (client, response) -> {
@@ -169,7 +194,7 @@ final class TransferRetrierTest {
 
   private void runTransfer(Timeouts timeouts, Transfer transfer, Consumer<String> onRetry)
       throws IOException {
-    new TransferRetrier(timeouts, directory, cancellation).runTransfer(transfer, onRetry);
+    new TransferRetrier(timeouts, permits, directory, cancellation).runTransfer(transfer, onRetry);
   }
 
   private Transfer createImageTransfer() throws IOException {
