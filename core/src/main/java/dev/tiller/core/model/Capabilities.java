@@ -34,6 +34,7 @@ public final class Capabilities {
    * at absolute paths, {@code sub_path}, env files, and references and dots in variables.
    */
   public static final String TASK_CONFIGURATION = "task_configuration";
+
   /** The worker downloads what a slot's next task needs in advance. No job requires it. */
   public static final String PREFETCH = "prefetch";
 

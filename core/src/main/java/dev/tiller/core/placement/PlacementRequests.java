@@ -2,9 +2,8 @@ package dev.tiller.core.placement;
 
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.placement.reservation.ClaimChecks;
+import dev.tiller.core.placement.reservation.ReservationLedger;
 import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.state.JobState;
 import java.util.List;

@@ -16,6 +16,7 @@ import dev.tiller.worker.supervisor.artifacts.TransferRetrier.Timeouts;
 import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.sandbox.ContainerUsers;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -143,7 +144,6 @@ public final class TaskDownloads implements AutoCloseable {
     return getContent(getArtifactKey(artifact)).resolve(ARTIFACT_FILE);
   }
 
-  /** Returns the last segment of the URL's path. The rest of a URL may hold credentials. */
   @Override
   public void close() {
     itemsByKey.values().forEach(item -> item.use().close());
