@@ -59,8 +59,49 @@ final class FileUpdateTest {
     assertThat(runWithUpdate(launch)).isEqualTo("new");
   }
 
-  /** Changes every file once the task has created "started", and returns the task's output. */
+  /** HAProxy loses a signal that arrives during its previous reload. */
+  @Test
+  void signalsAreAtLeastASecondApart() throws Exception {
+    String script =
+        "trap 'cp conf copy; mv copy loaded' HUP; touch started; until grep -qs last loaded; do sleep .02; done";
+    InlineFile.Builder file = createFile("conf", "SIGHUP");
+    TaskLaunch.Builder launch = createLaunch(4, "sh", "-c", script);
+    launch.getTemplateBuilder().addFiles(file);
+    Path workDirectory = worker.dataDirectory.resolve(Path.of("tasks", "4", "work"));
+    TaskInputs.Builder inputs = TaskInputs.newBuilder().addTaskIds(4);
+    worker.gateway.launchTask(launch);
+    worker.gateway.sendInputs(inputs.addFiles(file).setSequence(1));
+    waitUntil("the task's start", () -> Files.exists(workDirectory.resolve("started")));
+    // A task's first second delays its first signal anyway.
+    Thread.sleep(1_000);
+
+    long startNanos = System.nanoTime();
+    worker.gateway.sendInputs(inputs.setFiles(0, file.setContent("first")).setSequence(2));
+    waitUntil("the first signal", () -> Files.exists(workDirectory.resolve("loaded")));
+    worker.gateway.sendInputs(inputs.setFiles(0, file.setContent("last")).setSequence(3));
+    worker.gateway.waitForEnd(4);
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(1_000_000_000);
+  }
+
+  /** A reload would make HAProxy accept connections again. */
+  @Test
+  void taskGetsNoSignalAfterItsStopSignal() throws Exception {
+    String script =
+        "trap 'echo reloaded' HUP; trap 'touch stopping' TERM; touch started;"
+            + " until grep -q new conf; do sleep .02; done; sleep 2; cat conf";
+    TaskLaunch.Builder launch = createLaunch(3, "sh", "-c", script);
+    launch.getTemplateBuilder().setStopTimeoutMs(120_000).addFiles(createFile("conf", "SIGHUP"));
+
+    assertThat(runWithUpdate(launch, /* stopsTask= */ true)).isEqualTo("new");
+  }
+
   private static String runWithUpdate(TaskLaunch.Builder launch) throws Exception {
+    return runWithUpdate(launch, /* stopsTask= */ false);
+  }
+
+  /** Changes every file once the task has created "started", and returns the task's output. */
+  private static String runWithUpdate(TaskLaunch.Builder launch, boolean stopsTask) throws Exception {
     long taskId = launch.getTaskId();
     List<InlineFile> files = launch.getTemplate().getFilesList();
     TaskInputs.Builder inputs = TaskInputs.newBuilder().addTaskIds(taskId).addAllFiles(files);
@@ -69,6 +110,10 @@ final class FileUpdateTest {
     Path startedFile =
         worker.dataDirectory.resolve(Path.of("tasks", "" + taskId, "work", "started"));
     waitUntil("the task's start", () -> Files.exists(startedFile));
+    if (stopsTask) {
+      worker.gateway.stopTask(taskId);
+      waitUntil("the stop signal", () -> Files.exists(startedFile.resolveSibling("stopping")));
+    }
 
     inputs.getFilesBuilderList().forEach(file -> file.setContent("new"));
     worker.gateway.sendInputs(inputs.setSequence(2));

@@ -23,8 +23,11 @@ import org.slf4j.LoggerFactory;
 final class FileUpdates {
   private static final Logger logger = LoggerFactory.getLogger(FileUpdates.class);
 
-  /** A program that has not yet installed its handler would die of the signal. */
-  private static final Duration MIN_AGE_FOR_SIGNALS = Duration.ofSeconds(1);
+  /**
+   * From the start or the previous signal. A program that has not yet installed its handler would
+   * die of the signal, and HAProxy loses one that arrives during a reload.
+   */
+  private static final Duration MIN_SIGNAL_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final UpdateFiles NO_UPDATE = UpdateFiles.getDefaultInstance();
@@ -48,8 +51,9 @@ final class FileUpdates {
   private UpdateFiles pending = NO_UPDATE;
   private @Nullable TaskFiles taskFiles;
   private @Nullable CommandProcess main;
-  private long mainStartNanos;
+  private long intervalStartNanos;
   private boolean applying;
+  private boolean stopping;
 
   /** From the last write that needs no signal. Later ones wait for the main command's start. */
   private boolean needsSignals;
@@ -94,8 +98,13 @@ final class FileUpdates {
 
   synchronized void recordStart(CommandProcess process) {
     main = process;
-    mainStartNanos = System.nanoTime();
+    intervalStartNanos = System.nanoTime();
     addUpdate(List.of(), List.of());
+  }
+
+  /** Called before the stop signal, which a later reload could undo. Files are still written. */
+  synchronized void stopSignals() {
+    stopping = true;
   }
 
   /** No file is written once this has returned. */
@@ -120,7 +129,7 @@ final class FileUpdates {
       synchronized (this) {
         files = taskFiles;
         process = main;
-        signalDelay = MIN_AGE_FOR_SIGNALS.minusNanos(System.nanoTime() - mainStartNanos);
+        signalDelay = MIN_SIGNAL_INTERVAL.minusNanos(System.nanoTime() - intervalStartNanos);
         if (files == null
             || (process == null ? needsSignals : process.whenExited().isDone())
             || pending.equals(NO_UPDATE)) {
@@ -132,9 +141,9 @@ final class FileUpdates {
           CompletableFuture.supplyAsync(() -> writeFiles(files, process != null), writeExecutor)
               .exceptionally(error -> new WriteResult(List.of(), new IOException(error)))
               .join();
-      if (process != null) {
+      if (process != null && !result.signals().isEmpty()) {
         Uninterruptibles.sleepUninterruptibly(signalDelay);
-        result.signals().forEach(process::sendSignal);
+        sendSignals(process, result.signals());
       }
       if (result.failure() != null && !failing) {
         String message = "cannot update a file, and will retry: " + result.failure();
@@ -145,6 +154,13 @@ final class FileUpdates {
       if (failing) {
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
+    }
+  }
+
+  private synchronized void sendSignals(CommandProcess process, List<String> signals) {
+    if (!stopping) {
+      signals.forEach(process::sendSignal);
+      intervalStartNanos = System.nanoTime();
     }
   }
 

@@ -123,6 +123,7 @@ public final class TaskExecution implements TaskProcess {
   }
 
   private void signalStep(Step step) {
+    fileUpdates.stopSignals();
     String imageSignal = imageStopSignal;
     if (imageSignal != null
         && step.command().role() == Role.MAIN
