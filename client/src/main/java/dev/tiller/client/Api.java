@@ -17,6 +17,7 @@ import dev.tiller.client.model.DrainRequest;
 import dev.tiller.client.model.EventPage;
 import dev.tiller.client.model.ExecRequest;
 import dev.tiller.client.model.ExecResponse;
+import dev.tiller.client.model.ExportedService;
 import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDetail;
@@ -266,6 +267,11 @@ public final class Api {
   /** Lists the addresses of a job's healthy tasks. */
   public static ApiRequest<Page<TaskAddress>> listJobAddresses(String name) {
     return createList(getJobPath(name) + "/addresses", TaskAddress.class);
+  }
+
+  /** Lists the jobs that are exported to the request's namespace. */
+  public static ApiRequest<Page<ExportedService>> listExports(@Nullable String tag) {
+    return createList("/v1/discovery/exports", ExportedService.class).withParameter("tag", tag);
   }
 
   /** Lists the ports of healthy tasks in Prometheus's HTTP service discovery format. */

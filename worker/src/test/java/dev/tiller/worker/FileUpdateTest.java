@@ -101,7 +101,8 @@ final class FileUpdateTest {
   }
 
   /** Changes every file once the task has created "started", and returns the task's output. */
-  private static String runWithUpdate(TaskLaunch.Builder launch, boolean stopsTask) throws Exception {
+  private static String runWithUpdate(TaskLaunch.Builder launch, boolean stopsTask)
+      throws Exception {
     long taskId = launch.getTaskId();
     List<InlineFile> files = launch.getTemplate().getFilesList();
     TaskInputs.Builder inputs = TaskInputs.newBuilder().addTaskIds(taskId).addAllFiles(files);

@@ -14,6 +14,7 @@ import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.jobfile.JobFileEntry;
 import dev.tiller.client.model.ChangeOutcome;
+import dev.tiller.client.model.ExportedService;
 import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.JobPlan;
@@ -317,6 +318,26 @@ public final class JobCommands {
             .addColumn("Datacenter", TaskAddress::datacenter)
             .addColumn("Address", TaskAddress::address)
             .addColumn("Ports", TaskAddress::ports));
+  }
+
+  @Command(
+      name = "exports",
+      description = "List the jobs that are exported to the namespace, and their routes.")
+  void listExports(
+      @Option(names = "--tag", paramLabel = "TAG", description = "Only jobs with this tag.")
+          @Nullable String tag,
+      @Mixin ClientOptions client,
+      @Mixin ListOptions list,
+      @Mixin Output output) {
+    list.printList(
+        Api.listExports(tag),
+        new Table<ExportedService>()
+            .addColumn("Namespace", ExportedService::namespace)
+            .addColumn("Job", ExportedService::job)
+            .addColumn("Tasks", service -> service.tasks().size())
+            .addColumn("Routes", service -> String.join(" ", service.claimedRoutes())),
+        client,
+        output);
   }
 
   private static int changeJob(

@@ -42,6 +42,7 @@ public record JobDefinition(
     @Nullable List<String> dependsOn,
     @Nullable Map<String, String> secrets,
     @Nullable List<String> tags,
+    @Nullable Export export,
     @Nullable String surgeAfter,
     @Nullable String shutdownDelay,
     @Nullable String image,
@@ -114,6 +115,13 @@ public record JobDefinition(
       return fields;
     }
   }
+
+  /**
+   * Offers the job's tags, {@code routes} such as "example.com/api", and the addresses of {@code
+   * port} to the namespaces {@code to}.
+   */
+  public record Export(
+      @Nullable List<String> to, @Nullable String port, @Nullable List<String> routes) {}
 
   /** A file that workers download. An archive is unpacked into the directory {@code path}. */
   public record Artifact(@Nullable String url, @Nullable String sha256, @Nullable String path) {}

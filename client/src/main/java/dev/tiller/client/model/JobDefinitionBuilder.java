@@ -46,6 +46,7 @@ public final class JobDefinitionBuilder {
   private @Nullable List<String> dependsOn;
   private @Nullable Map<String, String> secrets;
   private @Nullable List<String> tags;
+  private JobDefinition.@Nullable Export export;
   private @Nullable Map<String, String> labels;
   private @Nullable String surgeAfter;
   private @Nullable String shutdownDelay;
@@ -195,6 +196,11 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  public JobDefinitionBuilder export(JobDefinition.@Nullable Export export) {
+    this.export = export;
+    return this;
+  }
+
   public JobDefinitionBuilder tags(@Nullable List<String> tags) {
     this.tags = tags;
     return this;
@@ -288,6 +294,7 @@ public final class JobDefinitionBuilder {
         dependsOn,
         secrets,
         tags,
+        export,
         surgeAfter,
         shutdownDelay,
         image,

@@ -190,6 +190,11 @@ public final class ClusterState {
     return getLinkedJobs(JobLinks.Relation.VOLUME_OWNER, namespace);
   }
 
+  /** Returns the jobs that are exported to {@code namespace}, as a lazy view. */
+  public Iterable<JobState> getExportedJobs(String namespace) {
+    return getLinkedJobs(JobLinks.Relation.EXPORT, namespace);
+  }
+
   private Iterable<JobState> getLinkedJobs(JobLinks.Relation relation, String targetName) {
     return Iterables.transform(
         getJobLinks().getNames(relation, targetName),

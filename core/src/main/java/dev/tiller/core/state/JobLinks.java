@@ -23,7 +23,11 @@ public final class JobLinks {
     /** It is visible, and in the namespace of that name, which is not the default. */
     MEMBER,
     /** It has volumes, purged or not, in the namespace of that name, which is not the default. */
-    VOLUME_OWNER
+    VOLUME_OWNER,
+    /** It is visible, and exported to the namespace of that name. */
+    EXPORT,
+    /** It has one of the {@link RouteClaims} with that key, which is a namespace and a host. */
+    HOST
   }
 
   private record Link(Relation relation, String targetName) {
@@ -108,6 +112,10 @@ public final class JobLinks {
           ? List.of()
           : List.of(new Link(Relation.UNFINISHED_CHILD, parentName));
     }
+    // Only a batch job has the other links, and it has no export.
+    if (job.getSpec().hasExport()) {
+      return getExportLinks(job);
+    }
     if (job.getSpec().getDependsOnCount() + job.record().getAwaitedChildrenCount() == 0
         && JobSpecs.findTemplateName(job.name()) == null) {
       return List.of();
@@ -125,6 +133,15 @@ public final class JobLinks {
     String templateName = unfinished ? JobSpecs.findTemplateName(job.name()) : null;
     if (templateName != null) {
       addLinks(links, Relation.UNFINISHED_CHILD, List.of(templateName));
+    }
+    return links;
+  }
+
+  private static List<Link> getExportLinks(JobState job) {
+    List<Link> links = new ArrayList<>();
+    addLinks(links, Relation.EXPORT, RouteClaims.listImporters(job.getSpec()));
+    for (RouteClaims.Claim claim : RouteClaims.listClaims(job, job.getSpec())) {
+      links.add(new Link(Relation.HOST, claim.getIndexKey()));
     }
     return links;
   }

@@ -358,6 +358,7 @@ public final class StateBudget {
             + task.getCapAddCount()
             + task.getCapDropCount()
             + spec.getTagsCount()
+            + (spec.hasExport() ? RouteClaims.countElements(spec.getExport()) : 0)
             + 3L * spec.getLabelsCount()
             + task.getResources().getPortNamesCount()
             + 3L * task.getResources().getPortMappingsCount()

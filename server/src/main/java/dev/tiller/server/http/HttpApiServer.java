@@ -11,6 +11,7 @@ import dev.tiller.server.http.endpoints.ClusterEndpoints;
 import dev.tiller.server.http.endpoints.DiscoveryEndpoints;
 import dev.tiller.server.http.endpoints.EventEndpoints;
 import dev.tiller.server.http.endpoints.ExecEndpoints;
+import dev.tiller.server.http.endpoints.ExportEndpoints;
 import dev.tiller.server.http.endpoints.ImageResolver;
 import dev.tiller.server.http.endpoints.JobReadEndpoints;
 import dev.tiller.server.http.endpoints.JobWriteEndpoints;
@@ -166,6 +167,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(tasks.createRoutes());
     routes.addAll(new ExecEndpoints(tasks).createRoutes());
     routes.addAll(DiscoveryEndpoints.createRoutes());
+    routes.addAll(ExportEndpoints.createRoutes());
     routes.addAll(VolumeEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
     routes.addAll(new ClusterEndpoints(node, sampler).createRoutes());

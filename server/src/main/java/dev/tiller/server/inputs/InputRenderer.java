@@ -19,6 +19,7 @@ import dev.tiller.protocol.inputs.FileVariances;
 import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.secrets.RegistrySecrets;
+import dev.tiller.server.templates.ExportValues;
 import dev.tiller.server.templates.FileTemplate;
 import dev.tiller.server.templates.RenderBudget;
 import java.io.IOException;
@@ -53,14 +54,16 @@ final class InputRenderer {
 
   private final SecretCache secrets;
   private final ServiceCache services;
+  private final ExportCache exports;
 
   /** Makes equal files one object for as long as a cache or a queued message has it. */
   private final Cache<HashCode, ByteString> contentsByHash =
       CacheBuilder.newBuilder().concurrencyLevel(1).weakValues().build();
 
-  InputRenderer(SecretCache secrets, ServiceCache services) {
+  InputRenderer(SecretCache secrets, ServiceCache services, ExportCache exports) {
     this.secrets = secrets;
     this.services = services;
+    this.exports = exports;
   }
 
   /** Returns null only if {@code small}, and the inputs take more bytes or work than small ones. */
@@ -143,6 +146,11 @@ final class InputRenderer {
           templateSecrets.put(name, readSecret(name, secretBudget));
         }
         values.put(FileTemplate.SECRET_PREFIX + name, templateSecrets.get(name).toStringUtf8());
+      }
+      if (!template.getExportSections().isEmpty()) {
+        sources.addExports();
+        values.putAll(
+            ExportValues.createValues(template, exports.getServices(state, namespace, nowNanos)));
       }
       boolean restarts = file.getOnChange().equals(FileTemplate.RESTART_ACTION);
       FileVariance.Builder variance = FileVariance.newBuilder();

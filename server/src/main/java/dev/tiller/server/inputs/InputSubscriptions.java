@@ -105,6 +105,7 @@ final class InputSubscriptions {
   }
 
   private final ServiceCache services = new ServiceCache();
+  private final ExportCache exports = new ExportCache();
   private final DeltaEncoder deltaEncoder = new DeltaEncoder();
   private final SecretCache secrets;
   private final InputRenderer renderer;
@@ -127,7 +128,7 @@ final class InputSubscriptions {
   InputSubscriptions(
       Executor executor, ShareContext shares, SecretsKeyFile keyFile, long nowNanos) {
     this.secrets = new SecretCache(keyFile);
-    this.renderer = new InputRenderer(secrets, services);
+    this.renderer = new InputRenderer(secrets, services, exports);
     this.smallQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_SMALL_BYTES, nowNanos);
     this.largeQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_LARGE_BYTES, nowNanos);
     this.nowNanos = nowNanos;
@@ -190,6 +191,9 @@ final class InputSubscriptions {
     services
         .pollChangedNames(state, !groups.isEmpty(), nowNanos)
         .forEach(name -> changedHashes.addAll(Sources.getJobHashes(name)));
+    exports
+        .pollChangedNamespaces(state, nowNanos)
+        .forEach(namespace -> changedHashes.add(Sources.hashExports(namespace)));
     invalidateGroups(changedHashes);
     boolean retriesKey = nowNanos - keyRetriedNanos >= KEY_RETRY_NANOS;
     keyRetriedNanos = retriesKey ? nowNanos : keyRetriedNanos;
@@ -360,6 +364,7 @@ final class InputSubscriptions {
     }
     groups.values().removeIf(group -> group.subscriptions.isEmpty());
     closedConnections.clear();
+    exports.retainNamespaces(namespace -> usedHashes.contains(Sources.hashExports(namespace)));
     services.dropUnusedEntries(
         name -> Sources.getJobHashes(name).intStream().anyMatch(usedHashes::contains), nowNanos);
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The listings of the jobs that templates name: at most one for each job of the state. */
 final class ServiceCache {
   /** A worker that goes down or changes its address leaves its tasks' jobs unchanged. */
-  private static final long MAX_AGE_NANOS = 1_000_000_000;
+  static final long MAX_AGE_NANOS = 1_000_000_000;
 
   /** A listing outlasts its last reader, whose successor needs the retained addresses. */
   private static final long UNUSED_TIMEOUT_NANOS = 60_000_000_000L;

@@ -1,5 +1,6 @@
 package dev.tiller.server.inputs;
 
+import com.google.common.primitives.Ints;
 import dev.tiller.core.model.Namespaces;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -14,6 +15,7 @@ final class Sources {
 
   private final String namespace;
   private final IntSet hashes = new IntOpenHashSet(2);
+  private boolean hasExports;
 
   Sources(String namespace) {
     this.namespace = namespace;
@@ -27,10 +29,19 @@ final class Sources {
     addHash(qualifiedName.hashCode());
   }
 
+  void addExports() {
+    hasExports = true;
+  }
+
   int[] getHashes() {
-    return hashes.size() > MAX_HASH_COUNT
-        ? new int[] {hashNamespace(namespace)}
-        : hashes.toIntArray();
+    int[] ownHashes =
+        hashes.size() > MAX_HASH_COUNT ? new int[] {hashNamespace(namespace)} : hashes.toIntArray();
+    return hasExports ? Ints.concat(ownHashes, new int[] {hashExports(namespace)}) : ownHashes;
+  }
+
+  /** Returns the hash that inputs have if they list the jobs exported to {@code namespace}. */
+  static int hashExports(String namespace) {
+    return ~hashNamespace(namespace);
   }
 
   /** Returns the hashes, of which inputs that depend on the secret have at least one. */

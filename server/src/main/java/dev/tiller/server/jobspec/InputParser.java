@@ -60,8 +60,9 @@ final class InputParser {
     Fields.requireAbsent(field + ".content", file.content(), "cannot be combined with a template");
     String text =
         Fields.parseText(field + ".template", file.template(), JobSpecParser.MAX_SPEC_BYTES);
+    FileTemplate template;
     try {
-      var template = TemplateValidator.parseTemplate(text);
+      template = TemplateValidator.parseTemplate(text);
       template.getSecretNames().forEach(name -> Fields.parseName("secrets", name));
       template.getServiceNames().forEach(name -> Fields.parseName("services", name));
     } catch (IllegalArgumentException | InvalidFieldException invalid) {
@@ -74,6 +75,12 @@ final class InputParser {
                 file.onChange(), batch ? "none" : FileTemplate.RESTART_ACTION));
     if (batch && action.equals(FileTemplate.RESTART_ACTION)) {
       throw new InvalidFieldException(field + ".on_change", "cannot be restart in a batch job");
+    }
+    if (!template.getExportSections().isEmpty() && action.equals(FileTemplate.RESTART_ACTION)) {
+      throw new InvalidFieldException(
+          field + ".on_change",
+          "must be a signal or none in a template that lists exports, or every deployment of"
+              + " another namespace would restart this job");
     }
     return InlineFile.newBuilder().setTemplate(true).setContent(text).setOnChange(action);
   }

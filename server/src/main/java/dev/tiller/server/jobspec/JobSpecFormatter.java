@@ -67,6 +67,7 @@ public final class JobSpecFormatter {
         .secrets(task.getSecretsCount() == 0 ? null : formatSecrets(task.getSecretsList()))
         .labels(Labels.formatLabels(spec))
         .tags(omitEmpty(spec.getTagsList()))
+        .export(ExportFields.formatExport(spec))
         .stopSignal(spec.getUsesImageStopSignal() ? null : task.getStopSignal())
         .stopTimeout(formatDuration(task.getStopTimeoutMs()))
         .healthCheck(task.hasHealthCheck() ? formatHealthCheck(task.getHealthCheck()) : null)
@@ -75,7 +76,9 @@ public final class JobSpecFormatter {
         .maxUnavailable(spec.getMaxUnavailable())
         .surgeAfter(spec.getSurgeAfterMs() == 0 ? null : formatDuration(spec.getSurgeAfterMs()))
         .shutdownDelay(
-            spec.getShutdownDelayMs() == 0 ? null : formatDuration(spec.getShutdownDelayMs()))
+            spec.getShutdownDelayMs() == 0 && !spec.hasExport()
+                ? null
+                : formatDuration(spec.getShutdownDelayMs()))
         .parallelism(spec.getParallelism() == 0 ? null : spec.getParallelism())
         .schedule(spec.hasSchedule() ? formatSchedule(spec.getSchedule()) : null)
         .parameters(spec.hasParameters() ? formatParameters(spec.getParameters()) : null)

@@ -74,9 +74,10 @@ public final class JobSpecParser {
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))
             .addAllLabels(Labels.parseLabels(job.labels()))
-            .addAllTags(Fields.parseSet("tags", job.tags(), 32, Fields::parseName))
+            .addAllTags(ExportFields.parseTags(job.tags()))
             .setMaxUnavailable(
                 parseInteger("max_unavailable", job.maxUnavailable(), 1, 1, MAX_TASK_COUNT));
+    ExportFields.parseExport(job.export(), builder);
     parseAvailabilityFields(job, builder);
     parseBatchFields(job, builder);
     VolumeFields.checkSlotVolumes(job, builder);
@@ -174,8 +175,9 @@ public final class JobSpecParser {
   }
 
   private static void parseAvailabilityFields(JobDefinition job, JobSpec.Builder builder) {
+    long defaultDelayMillis = builder.hasExport() ? ExportFields.DEFAULT_SHUTDOWN_DELAY_MILLIS : 0;
     builder.setShutdownDelayMs(
-        (int) parseDuration("shutdown_delay", job.shutdownDelay(), 0, 0, HOUR));
+        (int) parseDuration("shutdown_delay", job.shutdownDelay(), defaultDelayMillis, 0, HOUR));
     if (job.surgeAfter() != null) {
       // A worker renews several times within the shortest lease, so a shorter silence is normal.
       builder.setSurgeAfterMs(

@@ -34,6 +34,8 @@ public final class FileTemplate {
   private final String text;
   private final SortedSet<String> secretNames = new TreeSet<>();
   private final SortedSet<String> serviceNames = new TreeSet<>();
+  private final SortedSet<String> exportSections = new TreeSet<>();
+  private final SortedSet<String> testedTags = new TreeSet<>();
   private final SortedSet<String> fieldNames = new TreeSet<>();
 
   /** Throws an {@link IllegalArgumentException} that names the cause if {@code text} is invalid. */
@@ -52,6 +54,16 @@ public final class FileTemplate {
 
   public SortedSet<String> getServiceNames() {
     return serviceNames;
+  }
+
+  /** Returns the names of the sections over exported jobs, such as {@code exports.public}. */
+  public SortedSet<String> getExportSections() {
+    return exportSections;
+  }
+
+  /** Returns the tag of each {@code tagged.TAG} section. */
+  SortedSet<String> getTestedTags() {
+    return testedTags;
   }
 
   /** Returns the fields of a listed task that any section names, such as {@code ports.http}. */
@@ -91,10 +103,11 @@ public final class FileTemplate {
         secretNames.add(name.substring(SECRET_PREFIX.length()));
       } else if (TASK_FIELDS.contains(name) || name.startsWith("ports.")) {
         fieldNames.add(name);
-      } else {
+      } else if (exportSections.isEmpty() || !ExportValues.FIELDS.contains(name)) {
         throw new IllegalArgumentException(
             ("unknown name {{%s}}; expected secrets.NAME, or inside {{#services.JOB}} one of address,"
-                    + " ports.NAME, task_id, slot, worker and datacenter")
+                    + " ports.NAME, task_id, slot, worker and datacenter, or inside {{#exports}} or"
+                    + " {{#routes}} one of namespace, job, id, host, path, tasks and port")
                 .formatted(name));
       }
     }
@@ -108,6 +121,12 @@ public final class FileTemplate {
       if (name.startsWith(SERVICE_PREFIX)) {
         checkLength(name);
         serviceNames.add(name.substring(SERVICE_PREFIX.length()));
+      } else if (ExportValues.isSection(name)) {
+        checkLength(name);
+        exportSections.add(name);
+      } else if (name.startsWith(ExportValues.TAGGED_PREFIX) && !exportSections.isEmpty()) {
+        checkLength(name);
+        testedTags.add(name.substring(ExportValues.TAGGED_PREFIX.length()));
       } else {
         visitVariable(name);
       }

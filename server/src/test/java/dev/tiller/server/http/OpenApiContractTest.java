@@ -98,6 +98,8 @@ class OpenApiContractTest {
             "listTasks",
             "listJobAddresses",
             "listPrometheusTargets",
+            "listExports",
+            "getTraefikConfiguration",
             "listWorkers",
             "getCluster",
             "getActivity",

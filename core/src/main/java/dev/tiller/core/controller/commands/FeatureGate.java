@@ -1,13 +1,18 @@
 package dev.tiller.core.controller.commands;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Content;
+import dev.tiller.core.model.PutJob;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +43,26 @@ public final class FeatureGate {
                       command.getPutJob().getSpec(), Capabilities.TASK_CONFIGURATION)),
           new Feature(
               "affinities", command -> command.getPutJob().getSpec().getAffinitiesCount() > 0),
+          new Feature("export", command -> command.getPutJob().getSpec().hasExport()),
+          new Feature("a template that lists exports", FeatureGate::listsExports),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 
+  private static final Pattern EXPORTS_SECTION =
+      Pattern.compile("\\{\\{\\s*[#^]\\s*(exports|routes)\\b");
+
   private FeatureGate() {}
+
+  /** The files of a packed spec are in its chunks. */
+  private static boolean listsExports(Command command) {
+    PutJob put = command.getPutJob();
+    ByteString chunks =
+        ByteString.copyFrom(Lists.transform(put.getContentsList(), Content::getData));
+    return EXPORTS_SECTION.matcher(chunks.toStringUtf8()).find()
+        || put.getSpec().getTask().getFilesList().stream()
+            .anyMatch(
+                file -> file.getTemplate() && EXPORTS_SECTION.matcher(file.getContent()).find());
+  }
 
   public static @Nullable CommandResult findRefusal(ClusterState state, Command command) {
     if (FeatureLevels.hasLevel4(state)) {

@@ -44,6 +44,7 @@ import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.RouteClaims;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,7 @@ public final class JobCommands {
     if (problem != null) {
       return Results.createError(Code.INVALID, "%s", problem);
     }
-    CommandResult conflict = findTypeConflict(proposed.getState().findJob(spec.getName()), spec);
+    CommandResult conflict = findConflict(proposed.getState().findJob(spec.getName()), spec);
     if (conflict != null) {
       return conflict;
     }
@@ -205,7 +206,7 @@ public final class JobCommands {
           if (problem != null) {
             return Results.createError(Code.INVALID, "%s", problem);
           }
-          CommandResult conflict = findTypeConflict(job, spec);
+          CommandResult conflict = findConflict(job, spec);
           if (conflict != null) {
             return conflict;
           }
@@ -433,8 +434,11 @@ public final class JobCommands {
         && job.getSpec().equals(spec);
   }
 
-  private static @Nullable CommandResult findTypeConflict(@Nullable JobState job, JobSpec spec) {
+  private @Nullable CommandResult findConflict(@Nullable JobState job, JobSpec spec) {
     String problem = job == null ? null : TypeChanges.findProblem(job, spec.getType());
+    if (problem == null) {
+      problem = RouteClaims.findConflict(proposed.getState(), spec);
+    }
     return problem == null ? null : Results.createError(Code.CONFLICT, "%s", problem);
   }
 

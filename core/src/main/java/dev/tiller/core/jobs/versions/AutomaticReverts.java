@@ -2,6 +2,7 @@ package dev.tiller.core.jobs.versions;
 
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Quotas;
+import dev.tiller.core.model.Export;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
@@ -11,6 +12,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.JobState;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -143,10 +145,27 @@ public final class AutomaticReverts {
         previous = version;
       }
     }
+    limitExport(spec, failed);
     // A restart that had not finished continues, unless it is what has failed.
     return JobVersions.isRestartOf(failed, stable.getSpec())
         ? spec
         : spec.setRestartId(failed.getRestartId());
+  }
+
+  /** A revert exports the job to no namespace from which its owner has withdrawn it. */
+  private static void limitExport(JobSpec.Builder spec, JobSpec failed) {
+    if (!failed.hasExport()) {
+      spec.clearExport();
+    } else if (spec.hasExport()) {
+      Export.Builder export = spec.getExportBuilder();
+      export.clearNamespaces().addAllNamespaces(failed.getExport().getNamespacesList());
+      List<String> portNames = spec.getTask().getResources().getPortNamesList();
+      if (portNames.isEmpty()) {
+        spec.clearExport();
+      } else if (!portNames.contains(export.getPortName())) {
+        export.setPortName(portNames.getFirst());
+      }
+    }
   }
 
   /** Copies to {@code spec} what {@code version} has set without replacing tasks. */
@@ -175,8 +194,14 @@ public final class AutomaticReverts {
       }
       copyChange(before.getMaxUnavailable(), after.getMaxUnavailable(), spec::setMaxUnavailable);
       copyChange(before.getShutdownDelayMs(), after.getShutdownDelayMs(), spec::setShutdownDelayMs);
-      copyChange(
-          before.getTagsList(), after.getTagsList(), tags -> spec.clearTags().addAllTags(tags));
+      // An export's claims are derived from the tags.
+      if (!before.getTagsList().equals(after.getTagsList())
+          || !before.getExport().equals(after.getExport())) {
+        spec.clearTags().addAllTags(after.getTagsList()).clearExport();
+        if (after.hasExport()) {
+          spec.setExport(after.getExport());
+        }
+      }
       copyChange(
           before.getLabelsList(),
           after.getLabelsList(),

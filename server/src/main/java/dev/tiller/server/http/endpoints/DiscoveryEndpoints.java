@@ -131,7 +131,7 @@ public final class DiscoveryEndpoints {
   }
 
   /** An older worker may have registered with a port in its address, or with no valid host. */
-  private static @Nullable String findHost(String workerAddress) {
+  static @Nullable String findHost(String workerAddress) {
     try {
       return HostAndPort.fromString(workerAddress).getHost();
     } catch (IllegalArgumentException _) {

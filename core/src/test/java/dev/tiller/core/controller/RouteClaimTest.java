@@ -1,0 +1,159 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Export;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.PackedSpec;
+import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.JobState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A job of the default namespace exports a.com/api to "ops", and the namespace "team" competes. */
+class RouteClaimTest {
+  private final RolloutFixture job = new RolloutFixture();
+  private final ControllerFixture fixture = job.fixture;
+
+  @BeforeEach
+  void exportRoute() {
+    job.fleet.portCountPerWorker = 10;
+    job.fleet.addWorkers(2, 10_000, "dc1");
+    for (String name : List.of("team", "other")) {
+      fixture.decideCommand(
+          Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName(name)));
+    }
+    job.spec.getTaskBuilder().getResourcesBuilder().addPortNames("http");
+    job.spec.setExport(createExport("ops", "a.com/api"));
+    job.runRelease("v1");
+  }
+
+  private static Export createExport(String importer, String route) {
+    return Export.newBuilder()
+        .addNamespaces(importer)
+        .setPortName("http")
+        .addClaimedRoutes(route)
+        .build();
+  }
+
+  private static Command.Builder createClaim(String jobName, String importer, String route) {
+    JobSpec.Builder spec = createSpec(jobName, 0, 100).setExport(createExport(importer, route));
+    return Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(spec));
+  }
+
+  private Code claimRoute(String route) {
+    return fixture.decideCommand(createClaim("team/web", "ops", route)).getCode();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "team/web, ops, a.com/api, CONFLICT",
+    "team/web, ops, a.com/api/login, CONFLICT",
+    "team/web, ops, a.com/, CONFLICT",
+    "team/web, ops, a.com/shop, APPLIED",
+    "team/web, ops, a.com.org/api, APPLIED",
+    "team/web, ops, */api, APPLIED",
+    "team/web, staging, a.com/api, APPLIED",
+    "sibling, ops, a.com/api/login, APPLIED"
+  })
+  void onlyAnotherNamespacesOverlappingRouteIsRefused(
+      String jobName, String importer, String route, Code expected) {
+    assertThat(fixture.decideCommand(createClaim(jobName, importer, route)).getCode())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void concurrentClaimsInOnePartitionedRoundHaveOneWinner() {
+    fixture.isPartitioned = true;
+    List<Supplier<CommandResult>> results = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      for (String namespace : List.of("team", "other")) {
+        results.add(
+            fixture.submitCommand(
+                createClaim(namespace + "/web" + index, "ops", "host%d/".formatted(index))));
+      }
+    }
+    fixture.runUntilSettled();
+
+    assertThat(results).filteredOn(result -> result.get().getCode() == Code.APPLIED).hasSize(20);
+    assertThat(fixture.getState().getExportedJobs("ops")).hasSize(21);
+  }
+
+  @Test
+  void stoppedJobKeepsItsRouteUntilItIsPurged() {
+    fixture.stopJob(RolloutFixture.NAME, false);
+    assertThat(claimRoute("a.com/")).isEqualTo(Code.CONFLICT);
+
+    fixture.stopJob(RolloutFixture.NAME, true);
+    assertThat(claimRoute("a.com/")).isEqualTo(Code.APPLIED);
+    assertThat(fixture.getState().getExportedJobs("ops"))
+        .map(JobState::name)
+        .containsExactly("team/web");
+  }
+
+  @Test
+  void routeIsReservedWhileAnAutomaticRevertCanRestoreIt() {
+    job.spec.setExport(createExport("ops", "b.com/"));
+    job.submitRelease("v2");
+    assertThat(claimRoute("a.com/")).isEqualTo(Code.CONFLICT);
+
+    fixture.advanceBy(DEADLINE_MILLIS);
+    assertThat(job.getJob().getSpec().getExport()).isEqualTo(createExport("ops", "a.com/api"));
+  }
+
+  @Test
+  void revertToARouteThatAnotherNamespaceHasTakenIsRefused() {
+    job.spec.setExport(createExport("ops", "b.com/"));
+    job.runRelease("v2");
+
+    assertThat(claimRoute("a.com/")).isEqualTo(Code.APPLIED);
+    assertThat(job.revertJob(1)).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void automaticRevertDoesNotRestoreAWithdrawnExport() {
+    job.spec.clearExport();
+    job.submitRelease("v2");
+    assertThat(claimRoute("a.com/")).isEqualTo(Code.APPLIED);
+
+    fixture.advanceBy(DEADLINE_MILLIS);
+    assertThat(job.getJob().getSpec().getTask().getCommand(0)).isEqualTo("v1");
+    assertThat(job.getJob().getSpec().hasExport()).isFalse();
+  }
+
+  @Test
+  void exportsAndTheirTemplatesAreRefusedBelowFeatureLevel4() {
+    fixture.proposed.commitTransaction(
+        Transaction.newBuilder()
+            .setClusterInfo(fixture.getState().getClusterInfo().toBuilder().setFeatureLevel(3))
+            .build());
+    JobSpec.Builder proxy = createSpec("proxy", 0, 100);
+    proxy
+        .getTaskBuilder()
+        .addFiles(
+            InlineFile.newBuilder()
+                .setTemplate(true)
+                .setContent("x".repeat(50_000) + "{{#routes}}{{/routes}}"));
+    PackedSpec packed = PackedSpec.pack(proxy.build());
+    PutJob.Builder put =
+        PutJob.newBuilder().setSpec(packed.spec()).addAllContents(packed.contents());
+
+    assertThat(fixture.decideCommand(createClaim("web2", "ops", "b.com/")).getMessage())
+        .startsWith("export requires version 0.4.0");
+    assertThat(fixture.decideCommand(Command.newBuilder().setPutJob(put)).getMessage())
+        .startsWith("a template that lists exports requires version 0.4.0");
+  }
+}
