@@ -69,6 +69,7 @@ export const listWorkerConditions = (worker) =>
   [
     worker.status,
     worker.drain !== "none" && worker.drain,
+    worker.cordoned && "cordoned",
     worker.faulty && "faulty",
     worker.disk_pressure && "disk_pressure",
     worker.key_revoked && "revoked",

@@ -10,6 +10,7 @@ const STATUSES_BY_TONE = {
   warning: [
     "blocked",
     "disconnected",
+    "cordoned",
     "draining",
     "faulty",
     "disk_pressure",

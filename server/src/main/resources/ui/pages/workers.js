@@ -50,10 +50,16 @@ const createCpuAllocation = (worker) =>
 const createMemoryAllocation = (worker) =>
   createAllocation(worker.used_memory_mib, worker.memory_mib, formatMemory);
 
+const formatMeta = (worker) =>
+  Object.entries(worker.meta)
+    .map(([key, value]) => `${key}=${value}`)
+    .join(" ");
+
 const WORKER_COLUMNS = [
   { title: "Worker", render: (worker) => createWorkerLink(worker.name) },
   { title: "Status", render: createStatusBadges },
   { title: "Datacenter", render: (worker) => worker.datacenter },
+  { title: "Meta", render: formatMeta },
   { title: "Address", render: (worker) => worker.address },
   { title: "CPU", render: createCpuAllocation },
   { title: "Memory", render: createMemoryAllocation },
@@ -75,6 +81,7 @@ export function createWorkersPage(context) {
     filters: [
       { name: "search", label: "Name contains" },
       { name: "datacenter", label: "Datacenter" },
+      { name: "meta", label: "Meta, such as rack=r1", inputEvent: "change" },
       { name: "status", label: "Any status", options: ["ready", "disconnected", "down"] },
       { name: "drain", label: "Any drain state", options: ["draining", "drained", "none"] },
       { name: "sort", label: "Sort by name", options: ["cpu", "memory", "tasks"] },
@@ -91,6 +98,7 @@ export function createWorkersPage(context) {
 
 function defineWorkerActions(name) {
   const path = encodePath`/v1/workers/${name}/drain`;
+  const cordonPath = encodePath`/v1/workers/${name}/cordon`;
   const changeDrain = ({ drainDeadline }, method, body) =>
     sendRequest(method, path, {
       body,
@@ -114,8 +122,26 @@ function defineWorkerActions(name) {
       label: "End drain",
       isAvailable: (worker) => worker.drain !== "none",
       prepare: (worker) => ({
-        question: `Make ${name} eligible for tasks again?`,
+        question: worker.cordoned
+          ? `End the drain of ${name}? It stays cordoned.`
+          : `Make ${name} eligible for tasks again?`,
         send: () => changeDrain(worker, "DELETE"),
+      }),
+    },
+    {
+      label: "Cordon",
+      isAvailable: (worker) => !worker.cordoned,
+      prepare: () => ({
+        question: `Place no new task on ${name}? Its tasks keep running.`,
+        send: () => sendRequest("POST", cordonPath),
+      }),
+    },
+    {
+      label: "End cordon",
+      isAvailable: (worker) => worker.cordoned,
+      prepare: () => ({
+        question: `End the cordon of ${name}?`,
+        send: () => sendRequest("DELETE", cordonPath),
       }),
     },
   ];

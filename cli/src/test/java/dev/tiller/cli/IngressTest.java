@@ -1,6 +1,5 @@
 package dev.tiller.cli;
 
-import java.net.InetAddress;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.server.ingress.TraefikOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -55,7 +55,9 @@ class IngressTest {
     cli.runSuccessfully("job", "run", "--namespace=ops", EXAMPLES.resolve("haproxy.yaml"));
     JsonNode address = cli.readJson("job", "addresses", "--namespace=ops", "haproxy").get(0);
     haproxy =
-        new InetSocketAddress(InetAddress.ofLiteral(address.get("address").asString()), address.at("/ports/http").asInt());
+        new InetSocketAddress(
+            InetAddress.ofLiteral(address.get("address").asString()),
+            address.at("/ports/http").asInt());
     traefik = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), basePort + 300);
     String token =
         cli.readJson("token", "create", "traefik", "--role=read", "--namespace=ops")
@@ -263,7 +265,8 @@ class IngressTest {
     try (var socket = new Socket()) {
       socket.connect(proxy);
       socket.setSoTimeout((int) Cli.TIMEOUT.toMillis());
-      String request = "%s %s HTTP/1.0\r\nHost: %s\r\nContent-Length: 0\r\n\r\n".formatted(method, path, host);
+      String request =
+          "%s %s HTTP/1.0\r\nHost: %s\r\nContent-Length: 0\r\n\r\n".formatted(method, path, host);
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8)
           .replaceFirst("(?s)^HTTP/\\S+ (\\d+).*?\r\n\r\n", "$1 ")

@@ -798,9 +798,25 @@ class WebUiTest {
       browser.waitForText("tbody", "worker-1 ready draining");
       browser.clickLink("worker-1");
       confirmAction("End drain");
-      waitForAssertion(() -> assertThat(browser.readTexts(".actions")).containsExactly("Drain"));
+      waitForAssertion(() ->
+          assertThat(browser.readTexts(".actions button")).containsExactly("Drain", "Cordon"));
     } finally {
       cluster.cli.runSuccessfully("worker", "drain", "--cancel", "worker-1");
+    }
+  }
+
+  @Test
+  void workerIsFoundByItsRackAndCordoned() throws Exception {
+    browser.driver.get(address + "/ui/#/workers/worker-1");
+    try {
+      confirmAction("Cordon");
+
+      browser.driver.get(address + "/ui/#/workers?meta=rack%3Dr9");
+      browser.waitForText("main", "No worker matches.");
+      browser.driver.get(address + "/ui/#/workers?meta=rack%3Dr1");
+      browser.waitForText("tbody", "worker-1 ready cordoned", "rack=r1");
+    } finally {
+      cluster.cli.runSuccessfully("worker", "uncordon", "worker-1");
     }
   }
 

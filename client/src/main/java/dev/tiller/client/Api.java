@@ -288,7 +288,17 @@ public final class Api {
   /** Lists workers by name. */
   public static ApiRequest<Page<WorkerSummary>> listWorkers(
       @Nullable String prefix, @Nullable String datacenter, @Nullable WorkerStatus status) {
+    return listWorkers(prefix, datacenter, status, null);
+  }
+
+  /** {@code meta} selects workers by their meta attributes, such as "rack=r1,os!=old". */
+  public static ApiRequest<Page<WorkerSummary>> listWorkers(
+      @Nullable String prefix,
+      @Nullable String datacenter,
+      @Nullable WorkerStatus status,
+      @Nullable String meta) {
     return createList("/v1/workers", WorkerSummary.class)
+        .withParameter("meta", meta)
         .withParameter("prefix", prefix)
         .withParameter("datacenter", datacenter)
         .withParameter("status", status);
@@ -304,7 +314,17 @@ public final class Api {
         "POST", getWorkerPath(name) + "/drain", new DrainRequest(deadline), Acknowledgement.class);
   }
 
-  /** Makes a draining or drained worker eligible again. */
+  /** Keeps new tasks off a worker, and leaves its tasks running. */
+  public static ApiRequest<Acknowledgement> cordonWorker(String name) {
+    return createWrite("POST", getWorkerPath(name) + "/cordon", null, Acknowledgement.class);
+  }
+
+  /** Ends a worker's cordon, but not its drain. */
+  public static ApiRequest<Acknowledgement> uncordonWorker(String name) {
+    return createWrite("DELETE", getWorkerPath(name) + "/cordon", null, Acknowledgement.class);
+  }
+
+  /** Makes a draining or drained worker eligible again, unless it is cordoned. */
   public static ApiRequest<Acknowledgement> cancelDrain(String name) {
     return createWrite("DELETE", getWorkerPath(name) + "/drain", null, Acknowledgement.class);
   }

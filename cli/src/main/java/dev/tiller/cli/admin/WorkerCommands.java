@@ -10,7 +10,6 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
-import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.cli.support.ShutdownHooks;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.Acknowledgement;
@@ -19,11 +18,14 @@ import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
+import dev.tiller.client.model.WorkerSummary;
+import dev.tiller.server.jobspec.Units;
 import dev.tiller.worker.TillerWorker;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,11 +77,12 @@ public final class WorkerCommands implements Callable<Integer> {
               paramLabel = "STATUS",
               description = "ready, disconnected or down.")
           @Nullable WorkerStatus status,
+      @Mixin WorkerSelection selection,
       @Mixin ClientOptions client,
       @Mixin ListOptions list,
       @Mixin Output output) {
     list.printList(
-        Api.listWorkers(prefix, datacenter, status),
+        Api.listWorkers(prefix, datacenter, status, selection.findSelector()),
         WorkerViews.createWorkerTable(),
         client,
         output);
@@ -96,16 +99,22 @@ public final class WorkerCommands implements Callable<Integer> {
 
   @Command(
       name = "drain",
-      description = "Move a worker's tasks away, and wait until they have exited.")
-  void drainWorker(
-      @Parameters(paramLabel = "WORKER") String name,
+      description = "Move workers' tasks away, and wait until they have exited.")
+  void drainWorkers(
+      @Parameters(paramLabel = "WORKER", arity = "0..1") @Nullable String name,
+      @Mixin WorkerSelection selection,
+      @Option(
+              names = "--max-parallel",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "With --meta, drain this many workers at a time. Default: 1.")
+          int maxParallel,
       @Option(
               names = "--deadline",
               paramLabel = "DURATION",
               description = "Ignore jobs' disruption limits after this time. Default: 1h.")
           @Nullable String deadline,
-      @Option(names = "--cancel", description = "Make the worker eligible for tasks again.")
-          boolean cancel,
+      @Option(names = "--cancel", description = "End the drain, but not a cordon.") boolean cancel,
       @Option(
               names = {"-d", "--detach"},
               description = "Return as soon as the drain has begun.")
@@ -113,15 +122,58 @@ public final class WorkerCommands implements Callable<Integer> {
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    if (cancel) {
-      output.printMessage(client.execute(Api.cancelDrain(name)), name + ": eligible for tasks");
-      return;
+    if (maxParallel < 1) {
+      throw new CommandException("--max-parallel must be at least 1");
+    } else if (detach && name == null) {
+      throw new CommandException(
+          "--detach requires the name of a worker, because this command starts each drain of --meta");
     }
-    Acknowledgement result = client.execute(Api.drainWorker(name, deadline));
-    if (!detach) {
-      waitUntilDrained(client, name);
+    selection.requireOneTarget(name);
+    if (name == null && cancel) {
+      List<WorkerSummary> workers = selection.selectWorkers(null, client);
+      cancelDrains(workers, client);
+      printOutcome(workers, WorkerCommands::describeCancellation, output);
+    } else if (name == null) {
+      // An invalid deadline must leave no worker cordoned.
+      var _ = Units.parseDuration("--deadline", deadline, 0, 0, 30 * Units.DAY);
+      List<WorkerSummary> workers = selection.selectWorkers(null, client);
+      new DrainQueue(selection, client, deadline, maxParallel).drainWorkers(workers);
+      printOutcome(workers, _ -> "drained", output);
+    } else if (cancel) {
+      WorkerSummary worker = client.execute(Api.getWorker(name)).summary();
+      output.printMessage(
+          client.execute(Api.cancelDrain(name)), name + ": " + describeCancellation(worker));
+    } else {
+      Acknowledgement result = client.execute(Api.drainWorker(name, deadline));
+      if (!detach) {
+        DrainQueue.waitUntilDrained(client, name);
+      }
+      output.printMessage(result, name + (detach ? ": draining" : ": drained"));
     }
-    output.printMessage(result, name + (detach ? ": draining" : ": drained"));
+  }
+
+  @Command(name = "cordon", description = "Place no new task on workers. Their tasks keep running.")
+  void cordonWorkers(
+      @Parameters(paramLabel = "WORKER", arity = "0..1") @Nullable String name,
+      @Mixin WorkerSelection selection,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    List<WorkerSummary> workers = selection.selectWorkers(name, client);
+    WorkerSelection.changeWorkers(workers, worker -> !worker.cordoned(), Api::cordonWorker, client);
+    printOutcome(workers, _ -> "cordoned", output);
+  }
+
+  @Command(name = "uncordon", description = "End the cordons and the drains of workers.")
+  void uncordonWorkers(
+      @Parameters(paramLabel = "WORKER", arity = "0..1") @Nullable String name,
+      @Mixin WorkerSelection selection,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    List<WorkerSummary> workers = selection.selectWorkers(name, client);
+    // In this order, a command that is draining them sees the cancellation at once.
+    WorkerSelection.changeWorkers(workers, WorkerSummary::cordoned, Api::uncordonWorker, client);
+    cancelDrains(workers, client);
+    printOutcome(workers, _ -> "eligible for tasks", output);
   }
 
   @Command(name = "remove", description = "Remove a worker that is down, which frees its name.")
@@ -158,23 +210,23 @@ public final class WorkerCommands implements Callable<Integer> {
     output.printMessage(client.execute(Api.revokeWorker(name)), name + ": key revoked");
   }
 
-  private static void waitUntilDrained(ClientOptions client, String name)
-      throws InterruptedException {
-    Set<WorkerDetail.BlockingTask> reportedTasks = new HashSet<>();
-    ProgressReader.waitUntil(() -> {
-      WorkerDetail worker = client.execute(Api.getWorker(name));
-      if (worker.summary().drain() == DrainState.DRAINED) {
-        return true;
-      }
-      if (worker.summary().drain() == DrainState.NONE) {
-        throw new CommandException("the drain of worker %s was cancelled".formatted(name));
-      }
-      for (WorkerDetail.BlockingTask task : worker.blockingTasks()) {
-        if (reportedTasks.add(task)) {
-          Output.printProgress(WorkerViews.describeBlockingTask(task));
-        }
-      }
-      return false;
-    });
+  private static void cancelDrains(List<WorkerSummary> workers, ClientOptions client) {
+    WorkerSelection.changeWorkers(
+        workers, worker -> worker.drain() != DrainState.NONE, Api::cancelDrain, client);
+  }
+
+  /** The JSON form is the list of the workers' names. */
+  private static void printOutcome(
+      List<WorkerSummary> workers, Function<WorkerSummary, String> getOutcome, Output output) {
+    output.printResult(
+        workers.stream().map(WorkerSummary::name).toList(),
+        () ->
+            workers.stream()
+                .map(worker -> worker.name() + ": " + getOutcome.apply(worker) + "\n")
+                .collect(Collectors.joining()));
+  }
+
+  private static String describeCancellation(WorkerSummary worker) {
+    return worker.cordoned() ? "cordoned until `tiller worker uncordon`" : "eligible for tasks";
   }
 }

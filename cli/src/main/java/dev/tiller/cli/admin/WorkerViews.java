@@ -8,18 +8,23 @@ import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerSummary;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The text form of workers. */
 final class WorkerViews {
   private WorkerViews() {}
 
   static Table<WorkerSummary> createWorkerTable() {
+    return createSummaryTable().addColumn("Meta", WorkerSummary::meta);
+  }
+
+  private static Table<WorkerSummary> createSummaryTable() {
     return new Table<WorkerSummary>()
         .addColumn("Name", WorkerSummary::name)
         .addColumn("Datacenter", WorkerSummary::datacenter)
         .addColumn("Address", WorkerSummary::address)
         .addColumn("Status", WorkerSummary::status)
-        .addColumn("Drain", worker -> worker.drain() == DrainState.NONE ? null : worker.drain())
+        .addColumn("Drain", WorkerViews::describeDrain)
         .addColumn(
             "Fault",
             worker -> worker.diskPressure() ? "disk_pressure" : worker.faulty() ? "faulty" : null)
@@ -28,9 +33,16 @@ final class WorkerViews {
         .addColumn("Tasks", WorkerSummary::taskCount);
   }
 
+  private static @Nullable String describeDrain(WorkerSummary worker) {
+    if (worker.drain() == DrainState.NONE) {
+      return worker.cordoned() ? "cordoned" : null;
+    }
+    return Formats.formatValue(worker.drain()) + (worker.cordoned() ? ",cordoned" : "");
+  }
+
   static String renderWorker(WorkerDetail worker) {
     Table<WorkerSummary> fields =
-        createWorkerTable()
+        createSummaryTable()
             .addColumn("Drain deadline", _ -> worker.drainDeadline())
             .addColumn("Key", _ -> worker.keyRevoked() ? "revoked" : null);
     WorkerFault fault = worker.fault();

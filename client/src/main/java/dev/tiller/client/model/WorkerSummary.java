@@ -1,8 +1,11 @@
 package dev.tiller.client.model;
 
+import java.util.Map;
+import java.util.Objects;
+
 /**
  * A worker and its load. It is {@code faulty} while new tasks avoid it, and gets none while it has
- * {@code diskPressure}.
+ * {@code diskPressure} or is {@code cordoned}. {@code meta} has its attributes {@code meta.KEY}.
  */
 public record WorkerSummary(
     String name,
@@ -17,4 +20,12 @@ public record WorkerSummary(
     long usedMemoryMib,
     int taskCount,
     boolean diskPressure,
-    boolean keyRevoked) {}
+    boolean keyRevoked,
+    boolean cordoned,
+    Map<String, String> meta) {
+
+  /** A server of release 0.3.0 sends no {@code meta}. */
+  public WorkerSummary {
+    meta = Objects.requireNonNullElse(meta, Map.of());
+  }
+}

@@ -269,6 +269,7 @@ public final class Controller {
           jobCommands.decideCommand(command);
       case DELETE_VOLUME -> volumeCommands.deleteVolume(command.getDeleteVolume());
       case ADOPT_VOLUME -> volumeCommands.adoptVolume(command.getAdoptVolume());
+      case CORDON_WORKER -> workerCommands.cordonWorker(command.getCordonWorker());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());
       case RELEASE -> ReleaseCommands.decideCommand(proposed, command);

@@ -221,7 +221,7 @@ public final class JobEdit {
     WorkerState worker = findWorker(workerId, needsCapacity);
     proposed.addWork(Work.estimatePlacement(spec, worker));
     if (worker == null
-        || !(Fit.isPlaceable(worker) || mayUpdateDuringDrain(replaced, slot, worker, spec))
+        || !(takesTask(worker, slot, spec) || mayUpdateDuringDrain(replaced, slot, worker, spec))
         || (goal.isPinned(slot, spec) && !Volumes.isOnWorker(slot, worker.info()))
         || goal.isVolumeMissing(proposed.getState(), slot, spec)
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
@@ -297,6 +297,12 @@ public final class JobEdit {
       changesByWorker.put(workerId, new SlotChange(worker, replaced, placed));
     }
     return true;
+  }
+
+  private boolean takesTask(WorkerState worker, Slot.Builder slot, JobSpec spec) {
+    return Fit.isPlaceable(worker)
+        || (Fit.takesBoundTasks(worker)
+            && (goal.strategy().hasSlotPerWorker() || goal.isPinned(slot, spec)));
   }
 
   /** A task that cannot move runs until its drain's deadline, and so does its successor. */

@@ -127,7 +127,7 @@ public sealed interface JobStrategy {
       WorkerState worker = state.findWorker(index);
       return worker != null
           && ((slot != null && slot.hasTask() && slot.getTask().getWorkerId() == index)
-              || Fit.isPlaceable(worker))
+              || (slot == null ? Fit.isPlaceable(worker) : Fit.takesBoundTasks(worker)))
           && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
     }
 

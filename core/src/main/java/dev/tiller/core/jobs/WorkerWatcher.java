@@ -172,6 +172,7 @@ public final class WorkerWatcher {
   private boolean mayEvictTasks(WorkerState old, WorkerState worker) {
     if (worker.worker() != old.worker()
         && (worker.worker().getDrainDeadlineAtMs() != old.worker().getDrainDeadlineAtMs()
+            || worker.isCordoned() != old.isCordoned()
             || !worker.info().equals(old.info()))) {
       return true;
     }

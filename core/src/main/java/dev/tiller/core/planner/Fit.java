@@ -22,10 +22,17 @@ public final class Fit {
 
   /** Returns whether the worker takes new tasks. */
   public static boolean isPlaceable(WorkerState worker) {
+    return takesBoundTasks(worker) && !worker.isCordoned();
+  }
+
+  /**
+   * The same, for the next task of a slot that its volume or its system job binds to the worker.
+   */
+  public static boolean takesBoundTasks(WorkerState worker) {
     return canStartTasks(worker) && !worker.isDraining();
   }
 
-  /** The same, but ignores a drain. */
+  /** The same, but ignores a drain too. */
   public static boolean canStartTasks(WorkerState worker) {
     return worker.status() == Worker.Status.READY
         && !worker.isExiting()

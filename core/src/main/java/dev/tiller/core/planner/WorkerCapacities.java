@@ -69,7 +69,11 @@ final class WorkerCapacities {
 
   private static int computeFlags(WorkerState worker) {
     return (Fit.isPlaceable(worker) ? 0 : UNPLACEABLE)
-        | (worker.status() == Worker.Status.DISCONNECTED && !worker.isDraining() ? DISCONNECTED : 0)
+        | (worker.status() == Worker.Status.DISCONNECTED
+                && !worker.isDraining()
+                && !worker.isCordoned()
+            ? DISCONNECTED
+            : 0)
         | (worker.isUnresponsive() ? UNRESPONSIVE : 0)
         | (Fit.isFaulty(worker) ? FAULTY : 0)
         | (worker.worker().hasHold() ? HELD : 0)

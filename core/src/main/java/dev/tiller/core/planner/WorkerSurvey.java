@@ -187,7 +187,7 @@ final class WorkerSurvey {
 
   private String formatFailure(Failure failure) {
     return switch (failure) {
-      case STATUS -> "down, disconnected, draining or low on disk";
+      case STATUS -> "down, disconnected, cordoned, draining or low on disk";
       case FAULT -> "avoided as faulty";
       case EARLIER_FAILURES -> "where the task has already failed";
       case STATIC_PORT -> "where a static port is in use";

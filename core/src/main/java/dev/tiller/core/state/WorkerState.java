@@ -44,6 +44,7 @@ public final class WorkerState {
   private final long incarnation;
   private final Worker.Status status;
   private final boolean draining;
+  private final boolean cordoned;
   private final boolean revoked;
   private final boolean diskPressure;
   private final boolean exiting;
@@ -82,6 +83,7 @@ public final class WorkerState {
       this.incarnation = worker.getIncarnation();
       this.status = worker.getStatus();
       this.draining = worker.getDrainDeadlineAtMs() != 0;
+      this.cordoned = worker.getCordoned();
       this.revoked = worker.getKeyRevoked();
       this.hasFault = worker.hasFault();
       this.hasHold = worker.hasHold();
@@ -107,6 +109,7 @@ public final class WorkerState {
       this.incarnation = sameRecord.incarnation;
       this.status = sameRecord.status;
       this.draining = sameRecord.draining;
+      this.cordoned = sameRecord.cordoned;
       this.revoked = sameRecord.revoked;
       this.hasFault = sameRecord.hasFault;
       this.hasHold = sameRecord.hasHold;
@@ -320,6 +323,10 @@ public final class WorkerState {
 
   public boolean hasDiskPressure() {
     return diskPressure;
+  }
+
+  public boolean isCordoned() {
+    return cordoned;
   }
 
   public boolean isDraining() {

@@ -188,7 +188,7 @@ class PlannerTest {
     assertThat(plan.getShortage().getReason())
         .isEqualTo(
             "no fit among 7 workers: 1 excluded by datacenter in [dc1]; 1 excluded by meta.rack ="
-                + " r1; 1 down, disconnected, draining or low on disk; 1 excluded by distinct_hosts; 1 without"
+                + " r1; 1 down, disconnected, cordoned, draining or low on disk; 1 excluded by distinct_hosts; 1 without"
                 + " 2000m of free cpu; 1 without 2048MiB of free memory; 1 without enough free"
                 + " ports");
   }

@@ -1,6 +1,5 @@
 package dev.tiller.server.ingress;
 
-import java.util.Objects;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import com.google.common.base.CharMatcher;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -90,9 +90,7 @@ public final class TraefikTags {
   /** Returns routes that contain every request that a router can match. */
   public Set<Route> listRoutes() {
     Set<Route> routes = new LinkedHashSet<>();
-    routers
-        .values()
-        .forEach(router -> routes.addAll(TraefikRule.listRoutes(getRule(router))));
+    routers.values().forEach(router -> routes.addAll(TraefikRule.listRoutes(getRule(router))));
     return routes;
   }
 

@@ -9,10 +9,15 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Label;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Comma-separated requirements on a job's labels, such as {@code team=maps,tier notin (db)}. */
+/**
+ * Comma-separated requirements on a job's labels or a worker's meta attributes, such as {@code
+ * team=maps,tier notin (db)}.
+ */
 public final class LabelSelector {
   public static final String PARAMETER_NAME = "selector";
 
@@ -31,13 +36,8 @@ public final class LabelSelector {
 
   /** Empty {@code values} stand for any value. */
   private record Requirement(String key, Set<String> values, boolean isNegated) {
-    boolean matchesLabels(List<Label> labels) {
-      for (Label label : labels) {
-        if (label.getKey().equals(key)) {
-          return (values.isEmpty() || values.contains(label.getValue())) != isNegated;
-        }
-      }
-      return isNegated;
+    boolean acceptsValue(@Nullable String value) {
+      return (value != null && (values.isEmpty() || values.contains(value))) != isNegated;
     }
   }
 
@@ -53,15 +53,20 @@ public final class LabelSelector {
    * @throws InvalidFieldException for the first invalid requirement
    */
   public static LabelSelector parse(String text) {
-    return new LabelSelector(
-        Fields.parseList(
-            PARAMETER_NAME,
-            REQUIREMENTS.splitToList(Fields.parseText(PARAMETER_NAME, text, MAX_SELECTOR_BYTES)),
-            Labels.MAX_LABEL_COUNT,
-            (_, requirement) -> parseRequirement(requirement)));
+    return parse(PARAMETER_NAME, text);
   }
 
-  private static Requirement parseRequirement(String text) {
+  /** Like {@link #parse(String)}, for a parameter named {@code field}. */
+  public static LabelSelector parse(String field, String text) {
+    return new LabelSelector(
+        Fields.parseList(
+            field,
+            REQUIREMENTS.splitToList(Fields.parseText(field, text, MAX_SELECTOR_BYTES)),
+            Labels.MAX_LABEL_COUNT,
+            (_, requirement) -> parseRequirement(field, requirement)));
+  }
+
+  private static Requirement parseRequirement(String field, String text) {
     Matcher existence = EXISTENCE.matcher(text);
     if (existence.matches()) {
       return new Requirement(existence.group(2), Set.of(), !existence.group(1).isEmpty());
@@ -80,17 +85,31 @@ public final class LabelSelector {
       }
     }
     throw new InvalidFieldException(
-        PARAMETER_NAME,
+        field,
         "expected KEY=VALUE, KEY!=VALUE, KEY, !KEY, KEY in (VALUE,...) or KEY notin (VALUE,...), found "
             + quoteValue(text));
   }
 
   public boolean matchesJob(JobSpec spec) {
+    return matchesValues(key -> findLabel(spec, key));
+  }
+
+  /** {@code findValue} gives the value of a key, or null. */
+  public boolean matchesValues(Function<String, @Nullable String> findValue) {
     for (Requirement requirement : requirements) {
-      if (!requirement.matchesLabels(spec.getLabelsList())) {
+      if (!requirement.acceptsValue(findValue.apply(requirement.key()))) {
         return false;
       }
     }
     return true;
+  }
+
+  private static @Nullable String findLabel(JobSpec spec, String key) {
+    for (Label label : spec.getLabelsList()) {
+      if (label.getKey().equals(key)) {
+        return label.getValue();
+      }
+    }
+    return null;
   }
 }

@@ -132,6 +132,8 @@ class OpenApiContractTest {
     }
     callOperation("drainWorker", "worker-1", "{\"deadline\": \"1h\"}", 200);
     callOperation("getWorker", "worker-1", null, 200);
+    callOperation("cordonWorker", "worker-1", null, 200);
+    callOperation("uncordonWorker", "worker-1", null, 200);
     callOperation("cancelDrain", "worker-1", null, 200);
     callOperation("removeWorker", "worker-1", null, 409);
     callOperation("revokeWorker", "worker-1", null, 200);

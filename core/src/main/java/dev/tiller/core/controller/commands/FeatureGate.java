@@ -45,6 +45,7 @@ public final class FeatureGate {
               "affinities", command -> command.getPutJob().getSpec().getAffinitiesCount() > 0),
           new Feature("export", command -> command.getPutJob().getSpec().hasExport()),
           new Feature("a template that lists exports", FeatureGate::listsExports),
+          new Feature("a cordon", Command::hasCordonWorker),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

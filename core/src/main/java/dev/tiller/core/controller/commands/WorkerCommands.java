@@ -4,6 +4,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.CordonWorker;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.Incident;
@@ -231,6 +232,18 @@ public final class WorkerCommands {
     long deadlineAtMillis =
         command.getEnable() ? Math.max(1, proposed.getWallMillis() + command.getDeadlineMs()) : 0;
     putWorker(worker.worker().toBuilder().setDrainDeadlineAtMs(deadlineAtMillis));
+    return Results.APPLIED;
+  }
+
+  public CommandResult cordonWorker(CordonWorker command) {
+    WorkerState worker = proposed.getState().findWorker(command.getName());
+    if (worker == null) {
+      return Results.createError(Code.NOT_FOUND, "worker=%s does not exist", command.getName());
+    }
+    if (worker.isCordoned() == command.getEnable()) {
+      return Results.UNCHANGED;
+    }
+    putWorker(worker.worker().toBuilder().setCordoned(command.getEnable()));
     return Results.APPLIED;
   }
 

@@ -46,7 +46,7 @@ public final class CanaryHealth {
   /** A system job's canary that lost its worker while healthy has no replacement, so it counts. */
   private static boolean awaitsWorker(ClusterState state, Slot slot) {
     WorkerState worker = state.findWorker(slot.getIndex());
-    return wasHealthy(slot) && worker != null && !Fit.isPlaceable(worker);
+    return wasHealthy(slot) && worker != null && !Fit.takesBoundTasks(worker);
   }
 
   /** A worker that is only disconnected, as during its agent's restart, delays no promotion. */

@@ -16,6 +16,7 @@ import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CordonWorker;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RemoveWorker;
@@ -30,6 +31,7 @@ import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.VolumeEntry;
 import dev.tiller.server.http.views.WorkerViews;
+import dev.tiller.server.jobspec.LabelSelector;
 import dev.tiller.server.jobspec.Units;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -61,6 +63,11 @@ public final class WorkerEndpoints {
       new Parameter<>("status", WorkerStatus.class, "Only workers with this status.");
   private static final Parameter<DrainState> DRAIN =
       new Parameter<>("drain", DrainState.class, "Only workers in this drain state.");
+  private static final Parameter<String> META =
+      new Parameter<>(
+          "meta",
+          String.class,
+          "Only workers whose meta attributes match, such as rack=r1,os!=old.");
   private static final Parameter<SortOrder> SORT =
       new Parameter<>(
           "sort",
@@ -76,7 +83,8 @@ public final class WorkerEndpoints {
   public static List<Route> createRoutes() {
     return List.of(
         Route.defineRoute("GET", "/v1/workers", READ, "listWorkers", "List workers and their load")
-            .withParameters(NameFilter.PREFIX, DATACENTER, STATUS, NameFilter.SEARCH, DRAIN, SORT)
+            .withParameters(
+                NameFilter.PREFIX, DATACENTER, STATUS, NameFilter.SEARCH, DRAIN, SORT, META)
             .buildPaged(WorkerSummary.class, WorkerEndpoints::listWorkers),
         Route.defineRoute(
                 "GET",
@@ -108,15 +116,28 @@ public final class WorkerEndpoints {
                 "Move all tasks off a worker")
             .withBody(DrainRequest.class)
             .buildJson(Acknowledgement.class, WorkerEndpoints::drainWorker),
-        Route.defineRoute(
-                "DELETE",
-                "/v1/workers/{name}/drain",
-                ADMIN,
-                "cancelDrain",
-                "Make a worker eligible for tasks again")
+        Route.defineRoute("DELETE", "/v1/workers/{name}/drain", ADMIN, "cancelDrain", "End a drain")
             .buildJson(
-                Acknowledgement.class,
-                exchange -> submitDrain(exchange, DrainWorker.newBuilder())));
+                Acknowledgement.class, exchange -> submitDrain(exchange, DrainWorker.newBuilder())),
+        Route.defineRoute(
+                "POST",
+                "/v1/workers/{name}/cordon",
+                ADMIN,
+                "cordonWorker",
+                "Place no new task on a worker, and leave its tasks running")
+            .buildJson(Acknowledgement.class, exchange -> submitCordon(exchange, true)),
+        Route.defineRoute(
+                "DELETE", "/v1/workers/{name}/cordon", ADMIN, "uncordonWorker", "End a cordon")
+            .buildJson(Acknowledgement.class, exchange -> submitCordon(exchange, false)));
+  }
+
+  private static CompletableFuture<Acknowledgement> submitCordon(
+      Exchange exchange, boolean enable) {
+    return Results.submitAndAcknowledge(
+        exchange,
+        Command.newBuilder()
+            .setCordonWorker(
+                CordonWorker.newBuilder().setName(exchange.getPathName()).setEnable(enable)));
   }
 
   static WorkerState requireWorker(ClusterState state, String name) {
@@ -151,6 +172,8 @@ public final class WorkerEndpoints {
     SortOrder order = exchange.getParameter(SORT, SortOrder.NAME);
     String datacenter = exchange.findParameter(DATACENTER);
     WorkerStatus status = exchange.findParameter(STATUS);
+    String metaText = exchange.findParameter(META);
+    LabelSelector meta = metaText == null ? null : LabelSelector.parse(META.name(), metaText);
     return exchange.readState(
         state -> state.getWorkers().size(),
         state -> {
@@ -160,6 +183,8 @@ public final class WorkerEndpoints {
                   .filter(worker -> drain == null || WorkerViews.getDrainState(worker) == drain)
                   .filter(worker ->
                       datacenter == null || worker.info().getDatacenter().equals(datacenter))
+                  .filter(worker ->
+                      meta == null || meta.matchesValues(key -> WorkerViews.findMeta(worker, key)))
                   .filter(worker -> status == null || WorkerViews.getStatus(worker) == status);
           Set<String> verifiedJobNames = new HashSet<>();
           return paging.selectByName(

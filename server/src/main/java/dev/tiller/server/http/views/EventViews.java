@@ -120,14 +120,15 @@ public final class EventViews {
     boolean draining = worker.getDrainDeadlineAtMs() != 0;
     // It has never connected, so it has not gone down.
     String status = worker.getIncarnation() == 0 ? "enrolled" : formatEnum(worker.getStatus());
+    String detail = worker.getCordoned() ? status + ", cordoned" : status;
     addEvent(
         "worker." + (draining && worker.getStatus() == Worker.Status.READY ? "draining" : status),
         null,
         null,
         worker.getInfo().getName(),
         draining
-            ? status + ", drain deadline " + Instant.ofEpochMilli(worker.getDrainDeadlineAtMs())
-            : status);
+            ? detail + ", drain deadline " + Instant.ofEpochMilli(worker.getDrainDeadlineAtMs())
+            : detail);
   }
 
   private void addFault(Worker worker) {

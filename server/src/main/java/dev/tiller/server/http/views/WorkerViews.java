@@ -9,6 +9,7 @@ import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.planner.Fit;
@@ -20,11 +21,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Renders workers. */
 public final class WorkerViews {
+  private static final String META_PREFIX = "meta.";
+
   private WorkerViews() {}
 
   public static WorkerStatus getStatus(WorkerState worker) {
@@ -53,7 +57,24 @@ public final class WorkerViews {
         worker.usage().memoryMib(),
         worker.countLiveTasks(),
         worker.hasDiskPressure(),
-        worker.isRevoked());
+        worker.isRevoked(),
+        worker.isCordoned(),
+        listMeta(info));
+  }
+
+  /** Returns the value that the worker's {@code --meta} gives to {@code key}, or null. */
+  public static @Nullable String findMeta(WorkerState worker, String key) {
+    return worker.findAttribute(META_PREFIX + key);
+  }
+
+  private static Map<String, String> listMeta(WorkerInfo info) {
+    Map<String, String> meta = new TreeMap<>();
+    for (Variable attribute : info.getAttributesList()) {
+      if (attribute.getName().startsWith(META_PREFIX)) {
+        meta.put(attribute.getName().substring(META_PREFIX.length()), attribute.getValue());
+      }
+    }
+    return meta;
   }
 
   public static WorkerDetail renderDetail(

@@ -57,6 +57,7 @@ public final class AuditRecords {
           "id=%d slot=%d"
               .formatted(
                   command.getAdoptVolume().getVolumeId(), command.getAdoptVolume().getSlotIndex());
+      case CORDON_WORKER -> "enable=" + command.getCordonWorker().getEnable();
       case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
       case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
       case PUT_TOKEN -> describeToken(command.getPutToken());

@@ -1,0 +1,66 @@
+package dev.tiller.cli.admin;
+
+import dev.tiller.cli.support.ClientOptions;
+import dev.tiller.cli.support.CommandException;
+import dev.tiller.client.Api;
+import dev.tiller.client.ApiRequest;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.model.Acknowledgement;
+import dev.tiller.client.model.WorkerSummary;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that selects workers by their meta attributes. */
+final class WorkerSelection {
+  @Option(
+      names = "--meta",
+      paramLabel = "SELECTOR",
+      description = "Only workers whose meta attributes match, such as rack=r1. Repeatable.")
+  @Nullable List<String> requirements;
+
+  @Nullable String findSelector() {
+    return requirements == null ? null : String.join(",", requirements);
+  }
+
+  void requireOneTarget(@Nullable String name) {
+    if ((name == null) == (requirements == null)) {
+      throw new CommandException("give either the name of a worker or --meta");
+    }
+  }
+
+  /** Returns the worker {@code name}, or the selected ones, of which there is at least one. */
+  List<WorkerSummary> selectWorkers(@Nullable String name, ClientOptions client) {
+    requireOneTarget(name);
+    List<WorkerSummary> workers =
+        name == null ? listWorkers(client) : List.of(client.execute(Api.getWorker(name)).summary());
+    if (workers.isEmpty()) {
+      throw new CommandException("--meta=%s matches no worker".formatted(findSelector()));
+    }
+    return workers;
+  }
+
+  List<WorkerSummary> listWorkers(ClientOptions client) {
+    return client.listAll(Api.listWorkers(null, null, null, findSelector()));
+  }
+
+  /**
+   * Sends a request for each of {@code workers} that {@code needsChange}, and throws if any fails.
+   */
+  static void changeWorkers(
+      List<WorkerSummary> workers,
+      Predicate<WorkerSummary> needsChange,
+      Function<String, ApiRequest<Acknowledgement>> createRequest,
+      ClientOptions client) {
+    List<ApiRequest<Acknowledgement>> requests =
+        workers.stream().filter(needsChange).map(WorkerSummary::name).map(createRequest).toList();
+    for (var result : client.executeAll(requests)) {
+      TillerException failure = ClientOptions.getFailure(result);
+      if (failure != null) {
+        throw failure;
+      }
+    }
+  }
+}

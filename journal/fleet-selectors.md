@@ -1,0 +1,13 @@
+# Operating on workers by selector
+
+**Problem.** Only a worker's detail had its attributes, so listing the racks of 8,000 workers took 8,001 requests. Draining a rack one worker at a time moved tasks onto the rack's other workers, and then again.
+
+**Listing.** A summary now has `meta`, and the list takes the selector syntax of job labels. The client's first page holds 10,000 workers, so the list is one request.
+
+**Where the limit on drains lives.** A queue on the leader would survive the command, but needs a record, a timer and its own cancellation. The command instead cordons all selected workers and then starts drains from a
+polled list. All progress is in the workers' records, so repeating it resumes. `RackMaintenanceTest` kills it midway, and counts one move for each task. The cost: no drain starts while no command runs.
+
+**What a cordon refuses.** Treating it exactly as "not placeable" would stop a database for good at its next crash or update, and a log shipper too. So a slot that its volume or its system job binds to the worker still starts there (`Fit.takesBoundTasks`).
+
+**N1262, open.** That start is tried on the slot's own worker, without a planner. If the worker refuses it, as when it is disconnected, the slot waits for an offer of capacity, and a cordoned worker makes none.
+We hoped that the periodic search of a blocked job would retry it; `CordonTest.taskWithAVolumeStartsOnceItsCordonedWorkerIsBack` shows that it does not. A fix makes the planner and the offers accept cordoned workers for pinned requests.
