@@ -76,7 +76,8 @@ final class DownloadSync {
   DownloadSync(Executor executor, ServerNode node, SecretsKeyFile keyFile) {
     this.executor = executor;
     this.node = node;
-    this.renderer = new InputRenderer(new SecretCache(keyFile), new ServiceCache());
+    this.renderer =
+        new InputRenderer(new SecretCache(keyFile), new ServiceCache(), new ExportCache());
     this.repeatedNanos = node.getShares().clock().getAsLong();
   }
 
