@@ -53,6 +53,6 @@ So the starts were no faster, at the cost of a heap that is touched whole. Some 
 
 ## Choice
 
-- The limit is 75% of the machine's or cgroup's memory, as the JVM computes it, and at most 30 GiB. The state budget follows the limit, as before. `tiller dev` and the benchmark divide that share among their servers.
+- The limit is 75% of the machine's or cgroup's memory, as the JVM computes it, and at most 28 GiB. (It was 30 at first, which N1140 showed to be beyond the 29.5 GiB of compressed pointers: a cache trained on a large machine was then rejected by every server with a smaller heap.) The state budget follows the limit, as before. `tiller dev` and the benchmark divide that share among their servers.
 - G1 has a pause goal, a young generation that may shrink for it, and 24 mixed collections for a cycle instead of 8. Regions stay at 4 MiB, because the least work of a pause is counted in regions.
 - `HeapSizer` grows a busy server's heap until marking cycles are 20 s apart, up to half of the limit. So memory follows the load, and an idle server stays small.
