@@ -4,7 +4,7 @@ import { formatTime } from "./format.js";
 const HEIGHT = 170;
 const MARGIN = { top: 10, right: 16, bottom: 24, left: 62 };
 const GRID_STEP_COUNT = 4;
-const MAX_SAMPLE_INTERVAL_MS = 3000;
+const DEFAULT_MAX_INTERVAL_MS = 3000;
 
 /** Returns the smallest of 1, 2, 5, 10, 20, ... that is at least `value`. */
 function roundUpStep(value) {
@@ -14,9 +14,10 @@ function roundUpStep(value) {
 
 /**
  * Returns `{element, legend, showSamples}` for a line chart over time. A series is `{key, label}`;
- * a sample that lacks its key leaves a gap, as does a period without samples.
+ * a sample that lacks its key leaves a gap, as does a longer period without samples than
+ * `maxIntervalMs`.
  */
-export function createChart(title, series, formatValue) {
+export function createChart(title, series, formatValue, maxIntervalMs = DEFAULT_MAX_INTERVAL_MS) {
   const element = createSvgElement("svg", {
     class: "chart",
     height: HEIGHT,
@@ -59,7 +60,7 @@ export function createChart(title, series, formatValue) {
         // "h0" draws a point that has no neighbours as a dot.
         const isConnected =
           samples[index - 1]?.[key] !== undefined &&
-          times[index] - times[index - 1] <= MAX_SAMPLE_INTERVAL_MS;
+          times[index] - times[index - 1] <= maxIntervalMs;
         const command = isConnected ? `L${point}` : `M${point}h0`;
         return sample[key] === undefined ? "" : command;
       });

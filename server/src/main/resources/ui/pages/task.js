@@ -9,9 +9,11 @@ import {
 import { createElement, patchChildren } from "../dom.js";
 import { formatDateTime } from "../format.js";
 import { createLogView } from "../log-view.js";
+import { createUsageView } from "../usage-view.js";
 
 export function createTaskPage(_context, taskId) {
   const summary = createElement("div", { class: "contents" }, createHeading(`Task ${taskId}`));
+  const usage = createUsageView(taskId);
   const logs = ["stdout", "stderr"].map((stream) => createLogView(taskId, stream));
 
   async function refreshTask() {
@@ -36,9 +38,10 @@ export function createTaskPage(_context, taskId) {
   }
 
   return {
-    elements: [summary, ...logs.map((log) => log.element)],
+    elements: [summary, usage.element, ...logs.map((log) => log.element)],
     pollers: [
       { refresh: refreshTask, elements: [summary], intervalMs: 5000 },
+      usage.poller,
       ...logs.map((log) => log.poller),
     ],
   };

@@ -10,7 +10,9 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -25,8 +27,21 @@ final class Cli {
   private final List<String> commandPrefix;
 
   Cli(Path directory, Path envFile) {
+    this(directory, List.of("sh", "-c", ". \"$0\" && exec \"$@\"", envFile.toString()));
+  }
+
+  private Cli(Path directory, List<String> commandPrefix) {
     this.directory = directory;
-    this.commandPrefix = List.of("sh", "-c", ". \"$0\" && exec \"$@\"", envFile.toString());
+    this.commandPrefix = commandPrefix;
+  }
+
+  /** Returns a CLI that runs {@code script} in a terminal, with the command in $COMMAND. */
+  Cli withTerminal(String script) {
+    List<String> prefix = new ArrayList<>(commandPrefix);
+    String wrapper =
+        "COMMAND=${*@Q} SHELL=/bin/bash exec script --quiet --command \"$0\" /dev/null";
+    Collections.addAll(prefix, "bash", "-c", wrapper, script);
+    return new Cli(directory, prefix);
   }
 
   Result runCommand(Object... arguments) throws IOException, InterruptedException {

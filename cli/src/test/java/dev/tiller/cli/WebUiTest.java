@@ -247,6 +247,20 @@ class WebUiTest {
   }
 
   @Test
+  void taskPageChartsWhatTheTaskUses() throws Exception {
+    submitJobs("{name: measured, command: [sleep, '1000'], resources: {cpu: 70m, memory: 48MiB}}");
+    browser.driver.get(address + "/ui/#/jobs/measured");
+    browser.findElement("a[href^='#/tasks/']").click();
+
+    browser.waitForText("main", "reserved 70m", "reserved 48 MiB", "Peak");
+    waitForAssertion(() ->
+        assertThat(browser.findElement("[aria-label='Memory'] path").getDomAttribute("d"))
+            .contains("L"));
+    assertThat(browser.readConsoleErrors()).isEmpty();
+    cluster.cli.runSuccessfully("job", "stop", "measured");
+  }
+
+  @Test
   void colorCodeThatSpansTwoChunksIsRemoved() {
     Object text =
         browser.driver.executeScript(

@@ -39,6 +39,8 @@ import dev.tiller.client.model.SecretRequest;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.client.model.TaskUsage;
+import dev.tiller.client.model.TaskUsagePage;
 import dev.tiller.client.model.TokenInfo;
 import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
@@ -77,6 +79,9 @@ public final class Api {
   /** A second server would repeat the scan, and not answer sooner. */
   private static final Duration SCAN_TIME = Duration.ofMillis(500);
 
+  /** A server waits this long for a silent worker. */
+  private static final Duration WORKER_TIME = Duration.ofSeconds(5);
+
   private static final Duration ADMINISTRATION_TIME = Duration.ofSeconds(60);
 
   private static final String CLUSTER_PATH = "/v1/cluster";
@@ -87,6 +92,7 @@ public final class Api {
           "/v1/batch",
           "/v1/releases",
           "/v1/tasks",
+          "/v1/usage",
           "/v1/discovery",
           "/v1/events",
           "/v1/audit",
@@ -229,6 +235,22 @@ public final class Api {
 
   public static ApiRequest<TaskInfo> getTask(long id) {
     return createRead("/v1/tasks/" + id, createDecoder(TaskInfo.class));
+  }
+
+  /** Asks the task's worker what the task uses, or used before it stopped. */
+  public static ApiRequest<TaskUsage> getTaskUsage(long id) {
+    return createRead("/v1/tasks/" + id + "/usage", createDecoder(TaskUsage.class))
+        .withServerTime(WORKER_TIME);
+  }
+
+  /** Asks the workers what their live tasks use. {@code pageToken} is null for the first page. */
+  public static ApiRequest<TaskUsagePage> listTaskUsage(
+      @Nullable String job, @Nullable String worker, @Nullable String pageToken) {
+    return createRead("/v1/usage", createDecoder(TaskUsagePage.class))
+        .withServerTime(WORKER_TIME)
+        .withParameter("job", job)
+        .withParameter("worker", worker)
+        .withParameter("page_token", pageToken);
   }
 
   /** Starts or continues a command in a running task. It waits up to a second for output. */

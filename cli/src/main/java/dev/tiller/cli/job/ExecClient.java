@@ -23,7 +23,10 @@ final class ExecClient {
   private static final int KILL_TIMEOUT_SECONDS = 10;
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
+  private static final Duration SIZE_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final ClientOptions client;
+  private final LocalTerminal terminal = new LocalTerminal();
   private final long taskId;
   private volatile boolean exited;
   private volatile boolean isWritingOutput;
@@ -35,11 +38,27 @@ final class ExecClient {
 
   /** Returns the command's exit code. */
   int runCommand(List<String> command, boolean forwardInput) {
+    return runSession(ExecRequest.openSession(command, forwardInput));
+  }
+
+  /** The same with a terminal, which takes over the local one. */
+  int runInTerminal(List<String> command) {
+    try {
+      return runSession(ExecRequest.openTerminal(command, LocalTerminal.readSize()));
+    } finally {
+      terminal.restoreMode();
+    }
+  }
+
+  private int runSession(ExecRequest start) {
     var started = new CompletableFuture<String>();
-    client.setShutdownAction(() -> killUnlessExited(started));
+    client.setShutdownAction(() -> {
+      terminal.restoreMode();
+      killUnlessExited(started);
+    });
     String session;
     try {
-      session = startSession(command, forwardInput);
+      session = startSession(start);
       started.complete(session);
     } catch (RuntimeException failure) {
       // If the outcome is unknown, the client has printed how to repeat the command.
@@ -47,7 +66,12 @@ final class ExecClient {
       started.cancel(false);
       throw failure;
     }
-    if (forwardInput) {
+    ExecRequest.Terminal size = start.terminal();
+    if (size != null) {
+      terminal.enterRawMode();
+      Thread.ofPlatform().daemon().name("resize").start(() -> forwardSizes(session, size));
+    }
+    if (Boolean.TRUE.equals(start.keepStdinOpen())) {
       Thread.ofPlatform().daemon().name("stdin").start(() -> forwardInput(session));
     }
     Thread.ofPlatform().daemon().name("keep-alive").start(() -> keepSessionAlive(session));
@@ -69,12 +93,10 @@ final class ExecClient {
     }
   }
 
-  private String startSession(List<String> command, boolean keepStdinOpen) {
+  private String startSession(ExecRequest start) {
     // The key does not depend on the task, so a repeat is refused if the job's task has changed.
     return client
-        .startStream(
-            Api.execInTask(taskId, ExecRequest.openSession(command, keepStdinOpen))
-                .withIdempotencyKey(client.idempotency.getKey()))
+        .startStream(Api.execInTask(taskId, start).withIdempotencyKey(client.idempotency.getKey()))
         .session();
   }
 
@@ -86,6 +108,23 @@ final class ExecClient {
         // The next read of the output reports a lasting failure.
         client.sendAndIgnore(
             Api.execInTask(taskId, ExecRequest.sendInput(session, 0, new byte[0], false)));
+      }
+    }
+  }
+
+  /** Polls, because the JDK has no supported way to handle SIGWINCH. */
+  private void forwardSizes(String session, ExecRequest.Terminal firstSize) {
+    ExecRequest.Terminal sentSize = firstSize;
+    while (!exited) {
+      Uninterruptibles.sleepUninterruptibly(SIZE_POLL_INTERVAL);
+      ExecRequest.Terminal size = LocalTerminal.readSize();
+      try {
+        if (!size.equals(sentSize)) {
+          sendRequest(ExecRequest.resizeTerminal(session, size));
+          sentSize = size;
+        }
+      } catch (TillerException _) {
+        // The next read of the output reports a lasting failure.
       }
     }
   }
@@ -103,6 +142,7 @@ final class ExecClient {
     } catch (IOException | TillerException failure) {
       // The command must not take a part of its input for the whole.
       if (!exited) {
+        terminal.restoreMode();
         Failures.reportFailure(failure);
         System.exit(ExitCodes.FAILURE);
       }

@@ -9,12 +9,15 @@ import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.LogData;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.client.model.TaskUsage;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,6 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tiller task}. */
 @Command(
@@ -62,13 +66,49 @@ public final class TaskCommands {
         output);
   }
 
-  @Command(name = "status", description = "Show a task and why it stopped.")
+  @Command(name = "status", description = "Show a task, what it uses, and why it stopped.")
   void printStatus(
       @Parameters(paramLabel = "TASK_ID") long id,
       @Mixin ClientOptions client,
       @Mixin Output output) {
     TaskInfo task = client.execute(Api.getTask(id));
-    output.printResult(task, () -> TaskViews.renderTask(task));
+    TaskUsage usage = TaskUsages.fetchUsage(client, task);
+    output.printResult(
+        ApiJson.MAPPER.<ObjectNode>valueToTree(task).setAll(TaskUsages.convertToJson(usage)),
+        () -> TaskViews.renderTask(task, usage));
+  }
+
+  @Command(name = "top", description = "List live tasks by their use of CPU or memory.")
+  void listUsage(
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "TASK",
+              description = "A task id, or a job name for all of its tasks.")
+          @Nullable String task,
+      @Option(names = "--job", paramLabel = "JOB", description = "Only this job's tasks.")
+          @Nullable String job,
+      @Option(names = "--worker", paramLabel = "WORKER", description = "Only this worker's tasks.")
+          @Nullable String worker,
+      @Option(
+              names = "--sort",
+              paramLabel = "KEY",
+              defaultValue = "cpu",
+              description = "cpu (default), memory or throttled; the highest comes first.")
+          String sortKey,
+      @Mixin SelectorOption selector,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    Comparator<TaskUsage> order = TaskUsages.parseOrder(sortKey);
+    if (task != null && job != null) {
+      throw new CommandException("give either TASK or --job");
+    }
+    List<TaskUsage> rows =
+        task != null && task.matches("[0-9]{1,18}") && isTaskId(client, task)
+            ? List.of(client.execute(Api.getTaskUsage(Long.parseLong(task))))
+            : TaskUsages.fetchAll(client, task != null ? task : job, worker, selector.value);
+    output.printRows(
+        rows.stream().sorted(order).toList(),
+        TaskUsages.createTable(rows, client.hasAllNamespaces()));
   }
 
   @Command(
@@ -103,8 +143,7 @@ public final class TaskCommands {
 
   @Command(
       name = "exec",
-      description =
-          "Run a command in a running task, and exit with its status. There is no terminal.")
+      description = "Run a command in a running task, and exit with its status.")
   int execCommand(
       @Parameters(
               index = "0",
@@ -121,9 +160,14 @@ public final class TaskCommands {
               names = {"-i", "--stdin"},
               description = "Pass standard input to the command.")
           boolean forwardInput,
+      @Option(
+              names = {"-t", "--tty"},
+              description = "Give the command a terminal. Implies --stdin.")
+          boolean hasTerminal,
       @Mixin ClientOptions client) {
     long id = resolveTaskId(client, task, "running", info -> info.state() == TaskState.RUNNING);
-    return new ExecClient(client, id).runCommand(command, forwardInput);
+    var exec = new ExecClient(client, id);
+    return hasTerminal ? exec.runInTerminal(command) : exec.runCommand(command, forwardInput);
   }
 
   private static boolean hasEnded(ClientOptions client, long id) {

@@ -4,6 +4,7 @@ import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.client.model.TaskUsage;
 import org.jspecify.annotations.Nullable;
 
 /** The text form of tasks. */
@@ -40,11 +41,14 @@ public final class TaskViews {
         : state;
   }
 
-  static String renderTask(TaskInfo task) {
-    return createTaskTable()
-        .addColumn("Ended", TaskInfo::endedAt)
-        .addColumn("Slot failures", row -> row.failureCount() == 0 ? null : row.failureCount())
-        .renderFields(task);
+  static String renderTask(TaskInfo task, TaskUsage usage) {
+    Table<TaskInfo> table =
+        createTaskTable()
+            .addColumn("Ended", TaskInfo::endedAt)
+            .addColumn("Slot failures", row -> row.failureCount() == 0 ? null : row.failureCount());
+    TaskUsages.describeUsage(usage, task.state() == TaskState.STOPPED)
+        .forEach((label, text) -> table.addColumn(label, _ -> text));
+    return table.renderFields(task);
   }
 
   static @Nullable String describeEnd(TaskInfo task) {

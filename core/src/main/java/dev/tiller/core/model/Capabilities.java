@@ -38,6 +38,12 @@ public final class Capabilities {
   /** The worker downloads what a slot's next task needs in advance. No job requires it. */
   public static final String PREFETCH = "prefetch";
 
+  /** The supervisor reports what its tasks use. No job requires it. */
+  public static final String USAGE = "usage";
+
+  /** The supervisor can give an exec command a terminal. No job requires it. */
+  public static final String TERMINAL = "terminal";
+
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
   public static final String RAW_CLOCK = "raw_clock";
 
@@ -71,6 +77,8 @@ public final class Capabilities {
           REGISTRY_SECRET,
           SLOT_VOLUMES,
           TASK_CONFIGURATION,
+          TERMINAL,
+          USAGE,
           USER);
 
   private Capabilities() {}

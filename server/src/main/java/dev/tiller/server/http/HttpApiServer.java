@@ -21,6 +21,7 @@ import dev.tiller.server.http.endpoints.ReleaseEndpoints;
 import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
+import dev.tiller.server.http.endpoints.UsageEndpoints;
 import dev.tiller.server.http.endpoints.VolumeEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
 import dev.tiller.server.http.limits.RequestLimits;
@@ -166,6 +167,7 @@ public final class HttpApiServer implements AutoCloseable {
     var tasks = new TaskEndpoints(node, logs);
     routes.addAll(tasks.createRoutes());
     routes.addAll(new ExecEndpoints(tasks).createRoutes());
+    routes.addAll(new UsageEndpoints(tasks).createRoutes());
     routes.addAll(DiscoveryEndpoints.createRoutes());
     routes.addAll(ExportEndpoints.createRoutes());
     routes.addAll(VolumeEndpoints.createRoutes());

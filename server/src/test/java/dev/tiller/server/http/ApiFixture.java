@@ -90,6 +90,10 @@ final class ApiFixture implements AutoCloseable {
     fleet.awaitReady(serverCount, TestCluster.TIMEOUT);
   }
 
+  void addWorkers(List<WorkerInfo> workers) {
+    fleet.addWorkers(workers);
+  }
+
   SimulatedWorker getWorker(String name) {
     return fleet.getWorker(name);
   }

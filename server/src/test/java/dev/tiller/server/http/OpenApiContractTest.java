@@ -120,6 +120,10 @@ class OpenApiContractTest {
             .asString();
     callOperation("getTask", taskId, null, 200);
     callOperation("readTaskLog", taskId, null, 200);
+    callOperation("getTaskUsage", taskId, null, 200);
+    callOperation("listTaskUsage", "", null, 200);
+    callOperation("listPrometheusWorkers", "", null, 200);
+    callOperation("getWorkerMetrics", "worker-1", null, 502);
     callOperation("execInTask", taskId, "{\"command\": [\"true\"]}", 502);
     callOperation("stopTask", taskId, null, 200);
     callOperation("restartJob", "web", null, 200);

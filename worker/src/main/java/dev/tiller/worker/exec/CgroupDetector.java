@@ -108,8 +108,14 @@ public record CgroupDetector(Path mountPoint, Path membershipFile, Set<Long> wor
     Map<String, String> pathsByController = readMembership();
     if (pathsByController.containsKey("memory")) {
       Path pids = mountPoint.resolve("pids", pathsByController.getOrDefault("pids", ""));
+      Path accounting =
+          mountPoint.resolve("cpuacct", pathsByController.getOrDefault("cpuacct", ""));
+      boolean needsAccounting =
+          !Files.exists(findCgroup(pathsByController, "cpu").resolve("cpuacct.usage"))
+              && Files.isWritable(accounting);
       return CgroupSettings.newBuilder()
           .setVersion(1)
+          .setCpuAccountingPrefix(needsAccounting ? accounting.resolve(namePrefix).toString() : "")
           .setCpuPrefix(findCgroup(pathsByController, "cpu").resolve(namePrefix).toString())
           .setMemoryPrefix(findCgroup(pathsByController, "memory").resolve(namePrefix).toString())
           .setPidsPrefix(Files.isWritable(pids) ? pids.resolve(namePrefix).toString() : "")

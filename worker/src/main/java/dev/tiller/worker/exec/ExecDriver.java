@@ -262,10 +262,13 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
     loop.execute(() -> downloadListener = _ -> {});
   }
 
-  /** Returns a reader that passes exec requests to the supervisor, and the rest to {@code logs}. */
+  /**
+   * Returns a reader that passes exec and usage requests to the supervisor, and the rest to {@code
+   * logs}.
+   */
   public LogReader addExecSupport(LogReader logs) {
     return (request, taskEnded, callback) -> {
-      if (!request.hasExec()) {
+      if (!request.hasExec() && !request.getUsage()) {
         logs.readChunk(request, taskEnded, callback);
       } else {
         // Each server draws its request ids from a random start, so they do not collide.

@@ -7,6 +7,7 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.DownloadOrder;
+import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.Driver.RetainedTask;
 import dev.tiller.worker.driver.SharedContent;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -261,13 +263,15 @@ public final class SupervisorProcess implements TaskRuntime {
         tasks.releaseTask(request.getReleaseTaskId());
         services.secrets().removeTask(request.getReleaseTaskId());
       }
-      case EXEC ->
-          services
-              .execSessions()
-              .handleRequest(
-                  request.getExec(),
-                  reply ->
-                      channel.sendMessage(SupervisorEvent.newBuilder().setExec(reply).build()));
+      case EXEC -> {
+        Consumer<LogChunk> callback =
+            reply -> channel.sendMessage(SupervisorEvent.newBuilder().setExec(reply).build());
+        if (request.getExec().getUsage()) {
+          services.usageMonitor().handleRequest(request.getExec(), callback);
+        } else {
+          services.execSessions().handleRequest(request.getExec(), callback);
+        }
+      }
       case EXIT -> Runtime.getRuntime().halt(0);
       case KIND_NOT_SET -> logger.warn("ignoring a request of an unknown kind");
     }

@@ -27,6 +27,7 @@ import dev.tiller.worker.supervisor.process.TaskProcesses;
 import dev.tiller.worker.supervisor.process.TaskProcesses.Prepared;
 import dev.tiller.worker.supervisor.process.TaskProcesses.Step;
 import dev.tiller.worker.supervisor.process.TaskSidecars;
+import dev.tiller.worker.supervisor.usage.UsageReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -224,6 +225,7 @@ public final class TaskExecution implements TaskProcess {
     services.hostVolumeProbes().waitForVolumes(task, progress, cancellation);
     Prepared prepared = waitForSetup(commands);
     prepared.steps().forEach(step -> services.hiddenPaths().addWaitingCommand(task, step));
+    services.usageMonitor().addTask(task, new UsageReader(cgroup, processes::listInitPids));
     memoryMonitor.startPolling(services.blockingExecutor());
     healthProbe = new HealthProbe(task, prepared.launcher(), services);
     fileUpdates.startUpdating(prepared.files());
@@ -384,6 +386,7 @@ public final class TaskExecution implements TaskProcess {
     RenderedFiles.deleteFiles(task.directory(), task.getId());
     diskLimit.close();
     downloads.close();
+    services.usageMonitor().endTask(task.getId());
     cgroup.deleteDirectories();
     releaseProcesses(reservedProcessCount);
   }

@@ -7,6 +7,7 @@ import dev.tiller.worker.supervisor.logs.TaskSecrets;
 import dev.tiller.worker.supervisor.process.ProcessBudget;
 import dev.tiller.worker.supervisor.process.StartQueue;
 import dev.tiller.worker.supervisor.sandbox.HiddenPathMonitor;
+import dev.tiller.worker.supervisor.usage.UsageMonitor;
 import dev.tiller.worker.supervisor.volumes.HostVolumeProbes;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -29,6 +30,7 @@ public record TaskServices(
     DownloadCache downloadCache,
     UnpackerRuntime unpackerRuntime,
     ExecSessions execSessions,
+    UsageMonitor usageMonitor,
     TaskSecrets secrets) {
   /** Each holds an encoded copy of the file that it writes. */
   private static final int FILE_WRITER_COUNT = 4;
@@ -52,6 +54,7 @@ public record TaskServices(
         new DownloadCache(directory.getCacheDirectory(), blockingExecutor),
         new UnpackerRuntime(directory),
         new ExecSessions(blockingExecutor),
+        UsageMonitor.start(blockingExecutor),
         new TaskSecrets());
   }
 }

@@ -10,6 +10,8 @@ import dev.tiller.client.model.ExecResponse;
 import dev.tiller.client.model.Problem;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.core.model.AuditRecord;
+import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.ExecInput;
 import dev.tiller.protocol.wire.ExecOutput;
 import dev.tiller.protocol.wire.LogChunk;
@@ -29,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 public final class ExecEndpoints {
   private static final int MAX_INPUT_BYTES = 128 << 10;
   private static final int MAX_ARGUMENT_COUNT = 1024;
+  private static final int MAX_TERMINAL_SIZE = 65_535;
 
   private final TaskEndpoints tasks;
 
@@ -54,6 +57,7 @@ public final class ExecEndpoints {
         .locateTask(exchange)
         .exceptionallyCompose(
             failure -> CompletableFuture.failedFuture(describeMissingTask(exchange, failure)))
+        .thenCompose(task -> checkTerminalSupport(exchange, task, input))
         .thenCompose(task -> recordStart(exchange, task, input).thenApply(_ -> task))
         .thenCompose(task -> {
           if (input.getCommandCount() > 0) {
@@ -62,6 +66,25 @@ public final class ExecEndpoints {
           return tasks.askWorker(exchange, task, LogRequest.newBuilder().setExec(input));
         })
         .thenApply(reply -> renderOutput(input, reply));
+  }
+
+  /** An older worker would run the command without a terminal. */
+  private static CompletableFuture<TaskInfo> checkTerminalSupport(
+      Exchange exchange, TaskInfo task, ExecInput input) {
+    if (!input.hasTerminal() || input.getCommandCount() == 0) {
+      return CompletableFuture.completedFuture(task);
+    }
+    return exchange.readState(state -> {
+      WorkerState worker = state.findWorker(task.worker());
+      if (worker != null
+          && worker.findAttribute(Capabilities.ATTRIBUTE_PREFIX + Capabilities.TERMINAL) == null) {
+        throw new ProblemException(
+            409,
+            "worker %s has no terminals: it is simulated, or its supervisor is older than 0.4.0"
+                .formatted(task.worker()));
+      }
+      return task;
+    });
   }
 
   /** An earlier start with the same key may have run its command before the task ended. */
@@ -86,8 +109,18 @@ public final class ExecEndpoints {
       throw new InvalidFieldException("command", "exactly one of command and session is required");
     }
     boolean kill = requireNonNullElse(request.kill(), false);
+    ExecInput.Builder builder = ExecInput.newBuilder();
+    if (request.terminal() != null) {
+      builder
+          .getTerminalBuilder()
+          .setRows(
+              Fields.requireRange("terminal.rows", request.terminal().rows(), 1, MAX_TERMINAL_SIZE))
+          .setColumns(
+              Fields.requireRange(
+                  "terminal.columns", request.terminal().columns(), 1, MAX_TERMINAL_SIZE));
+    }
     ExecInput input =
-        ExecInput.newBuilder()
+        builder
             .setSessionId(
                 start ? exchange.createRequestId() : Fields.parseName("session", request.session()))
             .addAllCommand(command)
@@ -98,7 +131,8 @@ public final class ExecEndpoints {
                 start
                     ? !requireNonNullElse(request.keepStdinOpen(), false)
                     : requireNonNullElse(request.closeStdin(), false))
-            .setReadOutput(request.stdinOffset() == null && !kill)
+            .setReadOutput(
+                request.stdinOffset() == null && !kill && (start || !builder.hasTerminal()))
             .setStdoutOffset(requireNonNullElse(request.stdoutOffset(), 0L))
             .setStderrOffset(requireNonNullElse(request.stderrOffset(), 0L))
             .setKill(kill)

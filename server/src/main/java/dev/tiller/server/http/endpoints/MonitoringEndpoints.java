@@ -23,7 +23,7 @@ import org.apache.commons.lang3.StringUtils;
 /** The routes that describe one server, and need no quorum. */
 public final class MonitoringEndpoints {
   private static final Content OK = new Content(Content.TEXT, "ok\n".getBytes(UTF_8));
-  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+  static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private static final Parameter<Long> JOB_LIMIT =
       new Parameter<>(

@@ -58,7 +58,7 @@ public final class TaskEndpoints {
   private static final Parameter<String> JOB =
       new Parameter<>(
           "job", String.class, "Only this job's tasks, also while they stop after a purge.");
-  private static final Parameter<String> WORKER =
+  static final Parameter<String> WORKER =
       new Parameter<>("worker", String.class, "Only this worker's tasks.");
   private static final Parameter<TaskState> STATE =
       new Parameter<>("state", TaskState.class, "Only tasks in this state.");
@@ -239,18 +239,22 @@ public final class TaskEndpoints {
         .thenApply(TaskEndpoints::renderLog);
   }
 
-  /** Relays a log or exec request to its worker, within the share of the exchange's flow. */
+  /** Relays a log, exec or usage request to its worker, within the share of the exchange's flow. */
   CompletableFuture<LogChunk> askWorker(
       Exchange exchange, TaskInfo task, LogRequest.Builder request) {
-    LogRequest complete =
+    return askWorker(
+        exchange,
         request
             .setTaskId(task.id())
             .setWorkerName(task.worker())
             .setNamespace(task.namespace())
-            .build();
+            .build());
+  }
+
+  CompletableFuture<LogChunk> askWorker(Exchange exchange, LogRequest complete) {
     PermitPool.Permit permit = workerRequestPermits.takePermit(exchange.getFlow(), 1);
     CompletableFuture<LogChunk> reply =
-        complete.hasExec()
+        complete.hasExec() || complete.getUsage()
             ? logs.readLog(complete)
             : exchange.runLogRead(complete.getWorkerName(), () -> logs.readLog(complete));
     return reply

@@ -65,6 +65,7 @@ public final class Exchange {
   private final Route route;
   private final String pathVariable;
   private final MultiMap query;
+  private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final @Nullable WriteRequest write;
   private final NamespaceScope scope;
@@ -97,6 +98,7 @@ public final class Exchange {
     this.route = route;
     this.pathVariable = pathVariable;
     this.query = parseQuery(request);
+    this.request = request;
     this.response = request.response();
     this.caller = caller;
     this.flow = flow;
@@ -143,6 +145,15 @@ public final class Exchange {
   public @Nullable String findJobName(Parameter<String> parameter) {
     String name = findParameter(parameter);
     return name == null ? null : scope.qualifyName(name);
+  }
+
+  /** Returns the host and port by which the client has reached this server. */
+  public String getAuthority() {
+    var authority = request.authority();
+    if (authority == null) {
+      throw new ProblemException(400, "the request has no valid Host header");
+    }
+    return authority.port() < 0 ? authority.host() : authority.host() + ":" + authority.port();
   }
 
   public NamespaceScope getScope() {

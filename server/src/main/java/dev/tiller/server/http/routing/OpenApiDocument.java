@@ -138,6 +138,8 @@ public final class OpenApiDocument {
       return createSchema("integer").put("format", "int32");
     } else if (raw == long.class || raw == Long.class) {
       return createSchema("integer").put("format", "int64");
+    } else if (raw == double.class) {
+      return createSchema("number").put("format", "double");
     } else if (type.isMapLikeType()) {
       return createSchema("object")
           .set("additionalProperties", describeType(type.getContentType()));

@@ -1,7 +1,10 @@
 package dev.tiller.worker.supervisor.exec;
 
 import com.google.common.io.Closeables;
+import dev.tiller.protocol.wire.TerminalSize;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 
 /** A check or exec command that a {@link ExecLauncher} has started. */
 interface EnteredCommand {
@@ -10,6 +13,15 @@ interface EnteredCommand {
 
   /** Blocks until the shell's input may be written. */
   default void prepareInput() throws InterruptedException {}
+
+  /** The caller must close it. */
+  default OutputStream getStdin() {
+    return getShell().getOutputStream();
+  }
+
+  default void resizeTerminal(TerminalSize size) throws IOException {
+    throw new IOException("the session has no terminal");
+  }
 
   /** The caller must close it. What a background process writes after that is discarded. */
   InputStream getStdout();

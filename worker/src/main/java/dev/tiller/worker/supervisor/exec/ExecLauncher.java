@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.exec;
 
+import dev.tiller.protocol.wire.TerminalSize;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.process.CommandProcess;
 import dev.tiller.worker.supervisor.process.ProcessLimits;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,9 @@ public record ExecLauncher(
   /** Leaves a reader of its standard input, which task-init.sh inherits. */
   private static final List<String> DISCARD_COMMAND =
       List.of("/bin/sh", "-c", "exec 3<&0 >/dev/null 2>&1; cat <&3 &");
+
+  /** The first terminal that a session's leader opens becomes its controlling terminal. */
+  private static final String TERMINAL_SCRIPT = "exec \"$@\" 3<>\"$0\" >&3 2>&3";
 
   public ExecLauncher(
       TaskContext task, TaskProcesses.Step main, Sandbox sandbox, TaskCgroup cgroup) {
@@ -53,14 +58,50 @@ public record ExecLauncher(
     runningProcesses.forEach(process -> process.onExit().join());
   }
 
-  EnteredCommand startCommand(List<String> arguments) throws IOException {
+  EnteredCommand startCommand(List<String> arguments, @Nullable TerminalSize terminalSize)
+      throws IOException {
     Path input = Files.createTempFile(task.getSandboxDirectory(main.command()), "exec-", "");
     long execId = lastExecId.incrementAndGet();
     EnteredCommand command =
-        startProcess(
-            input, sandbox.prepareExec(arguments, input, execId), execId, /* mergeOutput= */ false);
+        terminalSize == null
+            ? startProcess(
+                input,
+                sandbox.prepareExec(arguments, input, execId),
+                execId,
+                /* mergeOutput= */ false)
+            : startInTerminal(
+                input, sandbox.prepareTerminalExec(arguments, input, terminalSize), terminalSize);
     var _ = command.getShell().onExit().thenRun(() -> input.toFile().delete());
     return command;
+  }
+
+  /** In a container the terminal is that of runc, which relays it to one of the container's. */
+  private EnteredCommand startInTerminal(Path input, List<String> command, TerminalSize size)
+      throws IOException {
+    // The program may have changed its own root directory, but not that of task-init.sh.
+    Path root = Path.of("/proc", "" + main.process().getInitPid(), "root");
+    boolean isInContainer = sandbox instanceof ContainerSandbox;
+    var terminal = new PseudoTerminal(root);
+    try {
+      terminal.setSize(size);
+      if (isInContainer) {
+        terminal.makeInputRaw();
+      } else {
+        sandbox
+            .getHostIds()
+            .changeOwner(task.settings(), Path.of("" + root + terminal.getSlavePath()));
+      }
+      List<String> wrapped =
+          new ArrayList<>(List.of("/bin/sh", "-c", TERMINAL_SCRIPT, "" + terminal.getSlavePath()));
+      wrapped.addAll(command);
+      Process shell = createShell(input, wrapped, /* mergeOutput= */ false);
+      allowStart(shell);
+      shell.getOutputStream().close();
+      return new TerminalExec(shell, terminal, isInContainer);
+    } catch (IOException | RuntimeException failure) {
+      terminal.closeMaster();
+      throw failure;
+    }
   }
 
   private EnteredCommand startProcess(

@@ -85,6 +85,10 @@ final class ExecSession {
     if (input.getKill()) {
       killProcesses();
     }
+    // A repeated start must not undo a later resize.
+    if (input.hasTerminal() && input.getCommandCount() == 0) {
+      command.resizeTerminal(input.getTerminal());
+    }
     if (!input.getReadOutput()) {
       while (stdin.data.size() >= BUFFER_BYTES && waitUntil(deadlineNanos)) {}
       acceptInput(input);
@@ -180,7 +184,7 @@ final class ExecSession {
   }
 
   private void copyInput() {
-    try (OutputStream output = process.getOutputStream()) {
+    try (OutputStream output = command.getStdin()) {
       ByteString data = takeInput();
       if (!data.isEmpty()) {
         command.prepareInput();

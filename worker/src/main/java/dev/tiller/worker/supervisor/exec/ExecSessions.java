@@ -100,7 +100,10 @@ public final class ExecSessions {
     if (sessions.size() >= MAX_SESSIONS) {
       removeEndedSession();
     }
-    session = new ExecSession(launcher.startCommand(input.getCommandList()));
+    session =
+        new ExecSession(
+            launcher.startCommand(
+                input.getCommandList(), input.hasTerminal() ? input.getTerminal() : null));
     session.startThreads(blockingExecutor);
     sessions.put(key, session);
     startedKeys.add(key);

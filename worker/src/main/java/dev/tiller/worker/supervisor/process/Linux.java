@@ -60,6 +60,7 @@ public final class Linux {
   private static final MethodHandle STATVFS = linkFunction("statvfs", ADDRESS, ADDRESS);
 
   private static final int POLLFD_BYTES = 8;
+  private static final int POLLFD_EVENTS_OFFSET = 4;
   private static final int POLLFD_REVENTS_OFFSET = 6;
   private static final short POLLHUP = 0x10;
   private static final MethodHandle POLL = linkFunction("poll", ADDRESS, JAVA_LONG, JAVA_INT);
@@ -68,11 +69,17 @@ public final class Linux {
 
   /** Returns whether {@code descriptor} reports POLLHUP. Never blocks. */
   public static boolean hasHangup(int descriptor) {
+    return (pollDescriptor(descriptor, 0, 0) & POLLHUP) != 0;
+  }
+
+  /** Returns the events that {@code descriptor} reports within the timeout. */
+  public static int pollDescriptor(int descriptor, int events, int timeoutMillis) {
     try (var arena = Arena.ofConfined()) {
       MemorySegment pollfd = arena.allocate(POLLFD_BYTES, Integer.BYTES);
       pollfd.set(JAVA_INT, 0, descriptor);
-      var _ = callFunction(POLL, pollfd, 1L, 0);
-      return (pollfd.get(JAVA_SHORT, POLLFD_REVENTS_OFFSET) & POLLHUP) != 0;
+      pollfd.set(JAVA_SHORT, POLLFD_EVENTS_OFFSET, (short) events);
+      var _ = callFunction(POLL, pollfd, 1L, timeoutMillis);
+      return pollfd.get(JAVA_SHORT, POLLFD_REVENTS_OFFSET);
     }
   }
 
@@ -120,7 +127,7 @@ public final class Linux {
     private final int descriptor;
 
     public DirectoryHandle(Path directory) throws IOException {
-      descriptor = openPath(directory, O_RDONLY_CLOEXEC | O_PATH);
+      descriptor = openPath(directory, O_PATH);
     }
 
     public Path getPath() {
@@ -208,12 +215,14 @@ public final class Linux {
 
   /** Fails, instead of waiting, if the file's owner holds a lease on it. */
   public static int openForWriting(Path path) throws IOException {
-    return openPath(path, O_RDONLY_CLOEXEC | O_WRONLY_NONBLOCK);
+    return openPath(path, O_WRONLY_NONBLOCK);
   }
 
-  private static int openPath(Path path, int flags) throws IOException {
+  /** O_CLOEXEC is added to {@code flags}. */
+  public static int openPath(Path path, int flags) throws IOException {
     try (var arena = Arena.ofConfined()) {
-      int descriptor = callFunction(OPEN, arena.allocateFrom(path.toString()), flags);
+      int descriptor =
+          callFunction(OPEN, arena.allocateFrom(path.toString()), flags | O_RDONLY_CLOEXEC);
       if (descriptor < 0) {
         throw new IOException("cannot open " + path);
       }

@@ -121,7 +121,8 @@ public final class ProcessTable {
     return Long.parseLong(readStatFields(directory).get(FLAGS_INDEX));
   }
 
-  private static List<String> readStatFields(Path directory) throws IOException {
+  /** The first field is the state, which follows the name of the command. */
+  public static List<String> readStatFields(Path directory) throws IOException {
     String stat = Files.readString(directory.resolve("stat"), ISO_8859_1);
     return FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
   }

@@ -40,6 +40,7 @@ public final class TaskCgroup {
   private final int version;
   private final long totalProcessLimit;
   private final Path cpuDirectory;
+  private final Path accountingDirectory;
   private final Path memoryDirectory;
   private final @Nullable Path pidsDirectory;
 
@@ -61,6 +62,10 @@ public final class TaskCgroup {
                 : Path.of(prefix + taskId);
     parentDirectory = parent;
     cpuDirectory = getDirectory.apply(settings.getCpuPrefix());
+    accountingDirectory =
+        settings.getCpuAccountingPrefix().isEmpty()
+            ? cpuDirectory
+            : getDirectory.apply(settings.getCpuAccountingPrefix());
     memoryDirectory = getDirectory.apply(settings.getMemoryPrefix());
     pidsDirectory = pidsPrefix.isEmpty() ? null : getDirectory.apply(pidsPrefix);
     directories = listPrefixes(settings).stream().map(getDirectory).toList();
@@ -71,7 +76,11 @@ public final class TaskCgroup {
   }
 
   private static List<String> listPrefixes(CgroupSettings settings) {
-    return Stream.of(settings.getCpuPrefix(), settings.getMemoryPrefix(), settings.getPidsPrefix())
+    return Stream.of(
+            settings.getCpuPrefix(),
+            settings.getCpuAccountingPrefix(),
+            settings.getMemoryPrefix(),
+            settings.getPidsPrefix())
         .filter(prefix -> !prefix.isEmpty())
         .distinct()
         .toList();
@@ -169,7 +178,17 @@ public final class TaskCgroup {
     }
   }
 
-  long countOutOfMemoryKills() {
+  public int getVersion() {
+    return version;
+  }
+
+  /** Returns the path of an interface file of the cpu, cpuacct or memory controller. */
+  public Path resolveFile(String name) {
+    Path directory = name.startsWith("cpuacct.") ? accountingDirectory : cpuDirectory;
+    return (name.startsWith("memory.") ? memoryDirectory : directory).resolve(name);
+  }
+
+  public long countOutOfMemoryKills() {
     return version == 0
         ? 0
         : readCounter(

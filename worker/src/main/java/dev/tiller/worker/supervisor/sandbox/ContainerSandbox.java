@@ -1,6 +1,7 @@
 package dev.tiller.worker.supervisor.sandbox;
 
 import dev.tiller.core.model.TaskPaths;
+import dev.tiller.protocol.wire.TerminalSize;
 import dev.tiller.worker.supervisor.Directories;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.artifacts.ImageConfiguration;
@@ -147,6 +148,26 @@ public final class ContainerSandbox implements Sandbox {
     List<String> exec =
         new ArrayList<>(List.of("/bin/sh", "-c", "exec \"$@\" <&3 3<&-", "tiller-exec"));
     exec.addAll(createExecCommand(arguments, execId));
+    return exec;
+  }
+
+  /** Only a process file gives the terminal its size before the program starts. */
+  @Override
+  public List<String> prepareTerminalExec(List<String> arguments, Path input, TerminalSize size)
+      throws IOException {
+    ObjectNode process =
+        JsonMapper.shared().readTree(bundle.resolve("config.json")).withObjectProperty("process");
+    arguments.forEach(process.putArray("args")::add);
+    process.put("terminal", true);
+    process.putObject("consoleSize").put("height", size.getRows()).put("width", size.getColumns());
+    if (!environment.getVariables().containsKey("TERM")) {
+      process.withArrayProperty("env").add("TERM=" + TERMINAL_TYPE);
+    }
+    JsonMapper.shared().writeValue(input, process);
+    List<String> exec =
+        new ArrayList<>(List.of("/bin/sh", "-c", "exec \"$@\" 4<&0 <&3 3<&-", "tiller-exec"));
+    Collections.addAll(exec, "env", "--default-signal", runtime, "--rootless=true", STATE_OPTION);
+    Collections.addAll(exec, "exec", "--process=/proc/self/fd/4", CONTAINER_ID);
     return exec;
   }
 

@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor.sandbox;
 
 import com.google.common.collect.ImmutableMap;
 import dev.tiller.core.model.VolumeMounts;
+import dev.tiller.protocol.wire.TerminalSize;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.artifacts.TaskArtifacts;
 import dev.tiller.worker.supervisor.artifacts.UnpackerRuntime;
@@ -117,6 +118,14 @@ public final class HostSandbox implements Sandbox {
   public List<String> prepareExec(List<String> arguments, Path input, long execId)
       throws IOException {
     Files.writeString(input, createEnvironment().createExecScript(arguments));
+    return createUnprivilegedShell();
+  }
+
+  @Override
+  public List<String> prepareTerminalExec(List<String> arguments, Path input, TerminalSize size)
+      throws IOException {
+    String script = createEnvironment().createExecScript(arguments);
+    Files.writeString(input, "export TERM=%s\n%s".formatted(TERMINAL_TYPE, script));
     return createUnprivilegedShell();
   }
 

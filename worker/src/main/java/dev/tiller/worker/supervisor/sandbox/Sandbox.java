@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.sandbox;
 
+import dev.tiller.protocol.wire.TerminalSize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The isolation of one command of a task. */
 public interface Sandbox {
+  /** The TERM of a command with a terminal, unless its task has that variable. */
+  String TERMINAL_TYPE = "xterm";
+
   /**
    * What task-init.sh runs, after it has created the mounts that {@code directory} describes.
    *
@@ -36,4 +40,8 @@ public interface Sandbox {
    * descriptor 3.
    */
   List<String> prepareExec(List<String> arguments, Path input, long execId) throws IOException;
+
+  /** The same, if descriptors 1 to 3 are a terminal of {@code size}. */
+  List<String> prepareTerminalExec(List<String> arguments, Path input, TerminalSize size)
+      throws IOException;
 }

@@ -1,0 +1,5 @@
+/** Measures the CPU and memory that tasks use. */
+@NullMarked
+package dev.tiller.worker.supervisor.usage;
+
+import org.jspecify.annotations.NullMarked;
