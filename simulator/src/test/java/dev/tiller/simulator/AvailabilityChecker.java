@@ -36,7 +36,8 @@ final class AvailabilityChecker {
       return;
     }
     JobSpec spec = job.getSpec();
-    boolean runsService = spec.getType() == JobType.SERVICE && !job.record().getStopped();
+    boolean hasBudget =
+        spec.getType() == JobType.SERVICE && !job.record().getStopped() && !spec.getGang();
     List<Slot> available =
         job.slots().toList().stream().filter(slot -> isAvailable(before, slot)).toList();
     int availableCount = available.size();
@@ -58,7 +59,7 @@ final class AvailabilityChecker {
         throw new Violation(
             "taskId=%d of job=%s stops without its shutdown delay", stopped.getId(), job.name());
       }
-      if (runsService && isAvailable(before, old)) {
+      if (hasBudget && isAvailable(before, old)) {
         checkStop(before, job, old.getIndex(), stopped, availableCount, hasExtraSlot, wallMillis);
         availableCount--;
       }

@@ -202,6 +202,8 @@ final class FairnessChecker {
     JobState job = state.findVisibleJob(jobName);
     Rollout rollout = blocked.record.getRollout();
     if (job == null
+        // Room on one worker is of no use to a gang. ProgressChecker checks that it starts.
+        || job.getSpec().getGang()
         || state.getClusterInfo().getHoldMs() > 0
         || (job.getSpec().getDependsOnCount() > 0 && !job.record().getDependenciesMet())
         || (blocked.record.hasRollout()

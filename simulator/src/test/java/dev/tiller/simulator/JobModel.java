@@ -55,7 +55,7 @@ final class JobModel {
     }
 
     boolean forbidsTypeOf(JobSpec spec, Job record) {
-      return !stopped && record.getFinishedAtMs() == 0 && spec.getType() != getSpec().getType();
+      return !stopped && record.getFinishedAtMs() == 0 && (spec.getType() != getSpec().getType() || spec.getGang() != getSpec().getGang());
     }
 
     boolean isUnknownVersion(long number) {

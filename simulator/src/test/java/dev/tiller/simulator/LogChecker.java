@@ -1,5 +1,7 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.decision.EquivalentRevisions;
+import java.util.stream.IntStream;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
@@ -156,7 +158,9 @@ final class LogChecker {
       slots = slots.with(slot.getIndex(), slot);
       if (slot.getTask().getId() > before.getLastTaskId()) {
         createdTaskCount++;
-        if (completions.contains(new Completion(slot.getIndex(), slot.getTask().getRevision()))) {
+        // A gang repeats its completed slots with the others, but not once all have completed.
+        if (completions.contains(new Completion(slot.getIndex(), slot.getTask().getRevision()))
+            && (!job.getSpec().getGang() || hasOnlyCompletions(old, job.getSpec().getCount()))) {
           throw new Violation(
               "the completed slot=%d of job=%s runs again", slot.getIndex(), write.getName());
         }
@@ -165,12 +169,19 @@ final class LogChecker {
       }
     }
     checkParallelism(write, job, before);
+    GangChecker.checkWrite(write, job, before);
     if (write.getPutVersionsCount() > 0) {
       checkLaunch(write);
     } else if (write.getJob().getLastEarlyLaunchAtMs() > write.getJob().getLastLaunchAtMs()) {
       // The schedule has resumed after a clock that ran ahead.
       launchTimesByTemplate.put(write.getName(), getPassedMillis(write.getJob()));
     }
+  }
+
+  private static boolean hasOnlyCompletions(JobState job, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(job.slots()::get)
+        .allMatch(slot -> slot != null && EquivalentRevisions.isCompletion(job, slot.getLastEnd()));
   }
 
   private static void checkParallelism(JobWrite write, JobState job, ClusterState before) {

@@ -195,7 +195,56 @@ final class ProgressChecker {
           ? "waits for finished jobs"
           : null;
     }
-    return checkSlots(job);
+    return spec.getGang() ? checkGang(job) : checkSlots(job);
+  }
+
+  /** A gang runs whole, has ended, or lacks the room for one of its tasks. */
+  private String checkGang(JobState job) {
+    JobSpec spec = job.getSpec();
+    long revision = job.getCurrentVersion().getRevision();
+    List<Slot> slots = job.slots().toList();
+    long liveCount = slots.stream().filter(Slot::hasTask).count();
+    if (slots.stream()
+        .anyMatch(slot -> slot.hasTask() && slot.getTask().getRevision() != revision)) {
+      return "is a gang with an outdated task";
+    } else if (liveCount != 0 && liveCount != spec.getCount()) {
+      return "is a partial gang";
+    }
+    boolean hasEnded =
+        spec.getType() == JobType.BATCH
+            ? job.record().getFinishedAtMs() != 0
+            : slots.stream()
+                .anyMatch(slot ->
+                    slot.getIndex() < spec.getCount()
+                        && slot.getLastEnd().getRevision() == revision
+                        && hasEnded(job, slot));
+    if (liveCount < spec.getCount() && !hasEnded) {
+      if (countFits(spec) >= spec.getCount()) {
+        return "is a gang that waits, although it fits";
+      } else if (job.record().getBlockedReason().isEmpty()) {
+        return "is blocked without a reason";
+      }
+    }
+    return job.record().hasRollout()
+            && job.record().getRollout().getStatus() == Rollout.Status.RUNNING
+        ? "has a running rollout"
+        : null;
+  }
+
+  private int countFits(JobSpec spec) {
+    int fitCount = 0;
+    for (WorkerState worker : state.getWorkers().toList()) {
+      if (!isEligible(worker, spec)) {
+        continue;
+      }
+      List<Resources> requests = new ArrayList<>(cluster.tasks.getRequests(findMachine(worker)));
+      int maxCount = Placements.requiresDistinctHosts(spec) ? 1 : spec.getCount();
+      for (int count = 0; count < maxCount; count++) {
+        requests.add(spec.getTask().getResources());
+        fitCount += Placements.hasCapacity(worker.info(), requests) ? 1 : 0;
+      }
+    }
+    return fitCount;
   }
 
   private boolean isFinished(String jobName) {

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 
 /** One seed: a random cluster, workload and set of faults, and then a wait for progress. */
 final class RandomRun {
+  /** From here on, each even seed has gangs. Lower seeds keep the workloads that tests rely on. */
+  static final long FIRST_GANG_SEED = 10_000;
+
   private RandomRun() {}
 
   /**
@@ -51,7 +54,8 @@ final class RandomRun {
     cluster.clients.responseLossPercent = 15;
     new RandomWorkload(
             cluster,
-            keepsQuorum ? List.of(seed % 4 < 2 ? 10_000 : 5_000) : List.of(5_000, 5_000, 7_500))
+            keepsQuorum ? List.of(seed % 4 < 2 ? 10_000 : 5_000) : List.of(5_000, 5_000, 7_500),
+            /* hasGangs= */ seed >= FIRST_GANG_SEED && seed % 2 == 0)
         .scheduleRequests(durationNanos);
     RandomFaults faults =
         keepsQuorum

@@ -37,6 +37,18 @@ class RandomSeedsTest {
         .isEmpty();
   }
 
+  @Test
+  void fixedSeedsWithGangsKeepEveryGuarantee() {
+    List<String> failures =
+        LongStream.range(0, 100)
+            .parallel()
+            .mapToObj(index -> findFailure(RandomRun.FIRST_GANG_SEED + 2 * index))
+            .filter(Objects::nonNull)
+            .toList();
+
+    assertThat(failures).isEmpty();
+  }
+
   /** N565: in this seed, a late canary made a rollout's status alternate without end. */
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -26,10 +26,12 @@ final class RandomWorkload {
   private final EventQueue events;
   private final SplittableRandom random;
   private final List<Integer> leaseChoicesMillis;
+  private final boolean hasGangs;
   private final Map<String, JobSpec> lastSpecs = new HashMap<>();
   private final Map<String, Clients.Write> lastWrites = new HashMap<>();
 
-  RandomWorkload(Cluster cluster, List<Integer> leaseChoicesMillis) {
+  RandomWorkload(Cluster cluster, List<Integer> leaseChoicesMillis, boolean hasGangs) {
+    this.hasGangs = hasGangs;
     this.cluster = cluster;
     this.events = cluster.events;
     this.random = events.random;
@@ -117,7 +119,7 @@ final class RandomWorkload {
       default ->
           job != null
                   && !job.record().getStopped()
-                  && job.getSpec().getType() != lastSpecs.get(name).getType()
+                  && (job.getSpec().getType() != lastSpecs.get(name).getType() || job.getSpec().getGang() != lastSpecs.get(name).getGang())
               ? Jobs.stopJob(name, false)
               : Jobs.putJob(drawUpdate(name));
     };
@@ -153,6 +155,10 @@ final class RandomWorkload {
       spec.setParallelism(Math.max(1, spec.getCount() - 1));
     }
     drawAvailability(spec);
+    if (hasGangs && spec.getType() != JobType.SYSTEM && events.drawPercent(50)) {
+      spec.setGang(true).clearParallelism().clearSurgeAfterMs().setMaxUnavailable(1);
+      spec.getUpdateBuilder().clearMaxParallel().clearCanary().clearMaxSurge();
+    }
     drawPlacement(spec);
     drawTask(spec);
     lastSpecs.put(name, spec.build());

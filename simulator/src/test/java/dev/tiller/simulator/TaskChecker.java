@@ -109,6 +109,7 @@ final class TaskChecker {
   private void recordStart(Run run) {
     events.traceLine(() -> run + " starts");
     events.recordHistory(run.launch.getTaskId());
+    GangChecker.checkStart(run);
     Run earlier = runsByTaskId.put(run.launch.getTaskId(), run);
     if (earlier != null && !isRestartInPlace(earlier, run)) {
       throw new Violation("%s starts twice", run);

@@ -41,6 +41,7 @@ public final class HistoryChecker {
         new BudgetCheck(history, stopCauses, workerCheck::wasPreempted, checker::addViolation)
             ::checkJob);
     jobs.forEach(new ExtraSlotCheck(history, stopCauses, checker::addViolation)::checkJob);
+    jobs.forEach(new GangCheck(history, stopCauses, checker::addViolation)::checkJob);
     new RequestCheck(history, checker::addViolation).checkAll();
     checker.checkServers(history);
     return new Result(

@@ -106,6 +106,7 @@ final class SlotCheck {
       }
       if (previous != null
           && expectation.isBatch()
+          && !expectation.job.gang()
           && previous.reason == StopReason.COMPLETED
           && !stopCauses.explainsLostResult(previous, expectation.job)) {
         reportViolation(COMPLETED_SLOT_RESTARTED, "(%s) after (%s)".formatted(task, previous));

@@ -69,6 +69,7 @@ final class StarvationCheck {
     Map<RequestRecord, Expectation> longestByChange = new LinkedHashMap<>();
     for (Expectation waiting : expectations) {
       if (waiting.extra
+          || waiting.job.gang()
           || waiting.inherited
           || waiting.replacement
           || waiting.awaitsDependency()

@@ -1,5 +1,6 @@
 package dev.tiller.bench.check;
 
+import java.util.List;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -37,7 +38,35 @@ final class StopCauses {
     return REACTION_US + (fault.event.kind().endsProcess() ? LEASE_US : 0);
   }
 
+  /** A gang also stops for a peer that has exited or was stopped earlier, or has never started. */
   boolean explainsStop(TaskRecord task, TraceJob job) {
+    if (!job.gang()) {
+      return explainsOwnStop(task, job);
+    }
+    List<TaskRecord> peers =
+        history.getJob(task.jobId).tasks.stream()
+            .filter(peer -> GangCheck.getAttemptId(peer) == GangCheck.getAttemptId(task))
+            .toList();
+    return peers.size() < job.count()
+        || peers.stream()
+            .anyMatch(peer ->
+                peer.stopUs <= task.stopUs + REACTION_US
+                    && ((GangCheck.endsAttempt(peer, job) && peer.hasExited())
+                        || explainsOwnStop(peer, job)));
+  }
+
+  /** Whether a fault may have kept an order or a report from some worker in this interval. */
+  boolean mayDelayWorkers(long fromUs, long toUs) {
+    return outages.intersects(Range.closed(fromUs, toUs))
+        || history.faults.stream()
+            .anyMatch(fault ->
+                !fault.workers.isEmpty()
+                    && fault.event.kind() != FaultKind.DRAIN
+                    && fault.startUs <= toUs
+                    && fault.endUs >= fromUs - getAftermathUs(fault));
+  }
+
+  private boolean explainsOwnStop(TaskRecord task, TraceJob job) {
     if (isLeaseAtRisk(task.worker, task.stopUs, job)) {
       return true;
     }

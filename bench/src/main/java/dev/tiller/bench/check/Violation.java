@@ -23,6 +23,7 @@ public record Violation(Kind kind, String detail) {
     BUDGET_EXCEEDED,
     NEEDLESS_EXTRA_SLOT,
     TASK_STARVED,
+    PARTIAL_GANG,
     DIGESTS_DIFFER,
     NOT_RECOVERED
   }

@@ -61,6 +61,7 @@ public final class JobDefinitions {
     return JobDefinition.builder(job.id())
         .type(type)
         .count(type == JobType.SYSTEM ? null : job.count())
+        .gang(job.gang() ? true : null)
         .command(COMMAND)
         .env(env)
         .files(files.isEmpty() ? null : files)

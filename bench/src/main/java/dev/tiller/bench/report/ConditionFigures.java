@@ -1,5 +1,6 @@
 package dev.tiller.bench.report;
 
+import dev.tiller.bench.check.Expectation;
 import static dev.tiller.bench.report.Figures.putNumber;
 import static dev.tiller.bench.report.Figures.putSummary;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
@@ -55,6 +56,7 @@ final class ConditionFigures {
     figures.put("worker_faulted", starts.workerFaultedCount);
     putSummary(figures, "worker_faulted_start_ms", starts.workerFaultedLatencies.createSummary());
     putSamples(figures, "file_age_ms", FileAges.measureAges(history, jobs));
+    putSamples(figures, "gang_start_ms", measureGangStarts());
     figures.put("blocked", starts.blockedCount);
     figures.put("never_started", starts.neverStartedCount);
     figures.put("refused_requests", changes.stream().filter(RequestRecord::isRefused).count());
@@ -81,6 +83,34 @@ final class ConditionFigures {
             .min()
             .orElse(History.NEVER);
     addRestartRate(figures, firstUs, firstStopUs);
+  }
+
+  /**
+   * Times each gang's last start from its submission, or from the last stop of another gang's task
+   * before its first start, if that is later.
+   */
+  private Latencies measureGangStarts() {
+    List<MatchedJob> gangs =
+        jobs.stream()
+            .filter(job -> job.expectations().stream().anyMatch(slot -> slot.job.gang()))
+            .filter(job -> !job.job().tasks.isEmpty())
+            .toList();
+    var latencies = new Latencies();
+    for (MatchedJob gang : gangs) {
+      long scheduledUs = gang.expectations().getFirst().scheduledUs;
+      LongSummaryStatistics startsUs =
+          gang.expectations().stream().mapToLong(Expectation::getFirstStartUs).summaryStatistics();
+      long fittingUs =
+          gangs.stream()
+              .flatMap(other -> other.job().tasks.stream())
+              .mapToLong(task -> task.stopUs)
+              .filter(stopUs -> stopUs <= startsUs.getMin())
+              .reduce(scheduledUs, Math::max);
+      if (scheduledUs >= history.measureStartUs) {
+        latencies.addSample(history.measureStartUs, fittingUs, startsUs.getMax());
+      }
+    }
+    return latencies;
   }
 
   /** Counts the starts after a failure, from the condition's first change until its first stop. */

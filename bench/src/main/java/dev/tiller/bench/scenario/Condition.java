@@ -25,14 +25,16 @@ public enum Condition {
   ZONE_LOSS,
   FLOOD,
   TEMPLATES,
+  GANGS,
   /** Runs beside every other condition. */
   PROBE;
 
   /**
-   * What {@code all} stands for. A full cluster has no capacity for the other conditions' tasks.
+   * What {@code all} stands for. A full cluster has no capacity for the other conditions' tasks,
+   * and they would take that of the gangs.
    */
   public static final ImmutableSet<Condition> ALL =
-      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(FULL_CLUSTER)));
+      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(FULL_CLUSTER, GANGS)));
 
   /** The state of {@link #ALL} exceeds the budget of the default heap. */
   static final int ALL_SERVER_HEAP_MIB = 8_192;
@@ -61,6 +63,7 @@ public enum Condition {
       case ZONE_LOSS -> events.addZoneLoss();
       case FLOOD -> events.addFlood();
       case TEMPLATES -> events.addTemplates();
+      case GANGS -> events.addGangs();
       case PROBE -> events.addProbe();
     }
   }
@@ -92,6 +95,7 @@ public enum Condition {
       case FLOOD ->
           List.of(atLeast("flood.jobs.writes_per_s", 1), atLeast("flood.secrets.writes_per_s", 1));
       case TEMPLATES -> List.of(atMost(prefix + "file_age_ms.max", 2_000));
+      case GANGS -> List.of(atMost(prefix + "gang_start_ms.max", 1_000));
       case FULL_CLUSTER, PROBE -> List.of();
     };
   }

@@ -1,5 +1,6 @@
 package dev.tiller.bench.scenario;
 
+import dev.tiller.core.model.JobSpecs;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 import static java.util.stream.Collectors.joining;
@@ -228,6 +229,39 @@ final class ConditionEvents {
     trace.addFirstJob(backend.build());
     submitJob(START_MS, backend.revision(2));
     submitJob((START_MS + END_MS) / 2, backend.revision(3));
+  }
+
+  /**
+   * Each waiting gang needs more than its rack has free. Of the three large ones, the first has more
+   * than half the memory of most workers in two zones, the second waits there until the first is
+   * stopped, and the third fits at once.
+   */
+  void addGangs() {
+    int waitingCount = trace.scaleCount(2_000);
+    int rackCount = trace.listRacks().size();
+    for (int index = 0; index < waitingCount; index++) {
+      submitJob(
+          5_000 * index / waitingCount,
+          createGang("waiting-gang-" + index, 4_000 * random.nextInt(4, 8), 1_024)
+              .count(random.nextInt(20, 33))
+              .priority(LOW_PRIORITY)
+              .constraints(
+                  List.of(
+                      new TraceConstraint("${meta.rack}", "=", "r" + random.nextInt(rackCount)))));
+    }
+    purgeJobs("waiting-gang-", waitingCount);
+    int taskCount = Math.min(trace.scaleCount(1_000), JobSpecs.MAX_GANG_SIZE);
+    int memoryMb = trace.getSize().getWorkerMemoryMib() * 51 / 100;
+    var zones = List.of(new TraceConstraint("${meta.zone}", "regexp", "^z[01]$"));
+    trace.addFirstJob(
+        createGang("gang-0", 100, memoryMb).count(taskCount).constraints(zones).priority(95).build());
+    submitJob(START_MS, createGang("gang-1", 100, memoryMb).count(taskCount).constraints(zones));
+    trace.addEvent(new TraceEvent.Stop(2 * START_MS - 2_000, MEASURE, "gang-0", true));
+    submitJob(3 * START_MS, createGang("gang-2", 1_000, 1_024).count(taskCount));
+  }
+
+  private TraceJobBuilder createGang(String id, int cpu, int memoryMb) {
+    return createJob(id, cpu, memoryMb).type(JobType.BATCH).gang(true).ports(List.of("peer"));
   }
 
   /** Submits 100 new jobs of one task each second, for as long as the trace lasts. */

@@ -47,6 +47,7 @@ public record TraceJob(
     @JsonInclude(Include.NON_DEFAULT) int surgeAfterMs,
     @JsonInclude(Include.NON_DEFAULT) int maxSurge,
     @JsonInclude(Include.NON_DEFAULT) int maxUnavailable,
+    @JsonInclude(Include.NON_DEFAULT) boolean gang,
     @Nullable String secret,
     @Nullable String renders,
     @Nullable String condition) {
@@ -101,6 +102,7 @@ public record TraceJob(
         .surgeAfterMs(surgeAfterMs)
         .maxSurge(maxSurge)
         .maxUnavailable(maxUnavailable)
+        .gang(gang)
         .secret(secret)
         .renders(renders)
         .condition(condition);
@@ -118,6 +120,7 @@ public record TraceJob(
   public boolean keepsTasksOf(TraceJob other) {
     return revision == other.revision
         && type == other.type
+        && (!gang || count == other.count)
         && cpu == other.cpu
         && memoryMb == other.memoryMb
         && exitCode == other.exitCode

@@ -27,6 +27,7 @@ public final class TraceJobBuilder {
   private int surgeAfterMs;
   private int maxSurge;
   private int maxUnavailable;
+  private boolean gang;
   private @Nullable String secret;
   private @Nullable String renders;
   private @Nullable String condition;
@@ -127,6 +128,11 @@ public final class TraceJobBuilder {
     return this;
   }
 
+  public TraceJobBuilder gang(boolean gang) {
+    this.gang = gang;
+    return this;
+  }
+
   public TraceJobBuilder secret(@Nullable String secret) {
     this.secret = secret;
     return this;
@@ -165,6 +171,7 @@ public final class TraceJobBuilder {
         surgeAfterMs,
         maxSurge,
         maxUnavailable,
+        gang,
         secret,
         renders,
         condition);

@@ -1,5 +1,6 @@
 package dev.tiller.bench.check;
 
+import static dev.tiller.bench.check.Violation.Kind.PARTIAL_GANG;
 import static dev.tiller.bench.check.Violation.Kind.ACK_WITHOUT_QUORUM;
 import static dev.tiller.bench.check.Violation.Kind.CAPACITY_EXCEEDED;
 import static dev.tiller.bench.check.Violation.Kind.COMPLETED_SLOT_RESTARTED;
@@ -47,6 +48,31 @@ class HistoryCheckerTest {
     assertThat(findViolations()).isEmpty();
     stopTask(first, 111);
     assertThat(findViolations()).containsExactly(SLOT_OVERLAP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5005, false", "5006, true"})
+  void tasksOfAGangStartTogether(long secondStartMs, boolean isPartial) {
+    builder.submitJob(0, "j", "'count':2,'gang':true");
+    builder.startTask(5, "j", 0, 1, 0);
+    builder.startTask(secondStartMs, "j", 1, 1, 1);
+    builder.build().endUs = 60_000_000;
+
+    assertThat(findViolations().contains(PARTIAL_GANG)).isEqualTo(isPartial);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5100, 5200, false", "5101, 5200, true", "300, 200, true"})
+  void tasksOfAGangStopTogetherBeforeTheNextAttempt(
+      long peerStopMs, long restartMs, boolean isPartial) {
+    builder.submitJob(0, "j", "'count':2,'gang':true");
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 100, StopReason.FAILED);
+    stopTask(builder.startTask(5, "j", 1, 1, 1), peerStopMs);
+    builder.startTask(restartMs, "j", 0, 1, 0);
+    builder.startTask(Math.max(peerStopMs, restartMs), "j", 1, 1, 1);
+    builder.build().endUs = 60_000_000;
+
+    assertThat(findViolations().contains(PARTIAL_GANG)).isEqualTo(isPartial);
   }
 
   @Test

@@ -20,6 +20,7 @@ public record JobDefinition(
     @Nullable JobType type,
     @Nullable Integer count,
     @Nullable Integer parallelism,
+    @Nullable Boolean gang,
     @Nullable List<String> command,
     @Nullable Map<String, String> env,
     @Nullable Resources resources,

@@ -24,6 +24,7 @@ public final class JobDefinitionBuilder {
   private @Nullable JobType type;
   private @Nullable Integer count;
   private @Nullable Integer parallelism;
+  private @Nullable Boolean gang;
   private @Nullable List<String> command;
   private @Nullable Map<String, String> env;
   private @Nullable Resources resources;
@@ -77,6 +78,11 @@ public final class JobDefinitionBuilder {
 
   public JobDefinitionBuilder count(@Nullable Integer count) {
     this.count = count;
+    return this;
+  }
+
+  public JobDefinitionBuilder gang(@Nullable Boolean gang) {
+    this.gang = gang;
     return this;
   }
 
@@ -272,6 +278,7 @@ public final class JobDefinitionBuilder {
         type,
         count,
         parallelism,
+        gang,
         command,
         env,
         resources,

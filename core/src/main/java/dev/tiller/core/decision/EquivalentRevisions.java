@@ -61,6 +61,7 @@ public final class EquivalentRevisions {
     return JobSpec.newBuilder()
         .setType(spec.getType())
         .setTask(task)
+        .setGang(spec.getGang())
         .setRestartId(spec.getRestartId())
         .addAllDependsOn(spec.getDependsOnList())
         .build();

@@ -53,7 +53,7 @@ public final class TaskEnds {
 
   /**
    * With {@code maxAttempts} 1, a slot that can move gets a second attempt if its task ran no
-   * command. Init commands and sidecars may have run before a START_FAILED.
+   * command. Init commands, sidecars and the peers in a gang may have run before a START_FAILED.
    */
   private static boolean hasExtraAttempt(JobState job, Slot slot) {
     TaskEnd end = slot.getLastEnd();
@@ -61,6 +61,7 @@ public final class TaskEnds {
         || end.getStartedAtMs() != 0
         || !job.isVisible()
         || job.getSpec().getRestart().getMaxAttempts() != 1
+        || job.getSpec().getGang()
         || job.getSpec().getType() == JobType.SYSTEM) {
       return false;
     }
@@ -201,6 +202,8 @@ public final class TaskEnds {
     }
     TaskEnd previous = slot.getLastEnd();
     JobType type = job.isVisible() ? job.getSpec().getType() : JobType.BATCH;
+    // A gang's next attempt also runs its completed slots again.
+    boolean isGangTask = slot.getTask().getGangSize() > 0;
     // Whichever of a batch slot's tasks completes its work, no other repeats or forgets that.
     if (type == JobType.BATCH && isCompletion(job, end, end)) {
       if (builder.hasTask() && !Slots.isStopping(builder.getTask())) {
@@ -208,7 +211,7 @@ public final class TaskEnds {
       }
     } else if (end.getTaskId() != slot.getTask().getId()
         || end.getTaskId() < previous.getTaskId()
-        || (type == JobType.BATCH && isCompletion(job, previous, end))) {
+        || (type == JobType.BATCH && !isGangTask && isCompletion(job, previous, end))) {
       return builder.build();
     }
     boolean ranLong =

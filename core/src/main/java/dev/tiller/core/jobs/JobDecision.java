@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.jobs.JobTimers.Timer;
 import dev.tiller.core.jobs.counted.CountedDecider;
 import dev.tiller.core.jobs.perworker.PerWorkerDecider;
@@ -22,6 +23,8 @@ public record JobDecision(List<JobAction> actions, JobTimers timers, long delayM
     var builder = new Builder(facts, timers);
     if (facts.goal().strategy().hasSlotPerWorker()) {
       new PerWorkerDecider(facts, builder).decideJob();
+    } else if (facts.goal().getSpec().getGang()) {
+      new GangDecider(facts, builder).decideJob();
     } else {
       new CountedDecider(facts, builder).decideJob();
     }

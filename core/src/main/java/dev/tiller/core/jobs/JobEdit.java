@@ -196,6 +196,19 @@ public final class JobEdit {
     return isPlaced;
   }
 
+  /** Like {@link #startTask}. All slots of a gang get its {@code failureCount}. */
+  boolean startGangTask(int index, int failureCount, int workerId) {
+    Slot slot = job.slots().get(index);
+    Slot.Builder builder = slot == null ? Slot.newBuilder().setIndex(index) : slot.toBuilder();
+    builder.setFailureCount(failureCount).setAttemptGeneration(job.record().getAttemptGeneration());
+    return allowsStart() && placeTask(null, builder, goal.target(), workerId);
+  }
+
+  /** The edit must not be continued. */
+  void discardWrite() {
+    editedIndexes.clear();
+  }
+
   /** Adds the write to the proposed state, and returns whether it changes anything. */
   boolean commitWrite() {
     if (hasEdits()) {
@@ -255,6 +268,7 @@ public final class JobEdit {
             .setLeaseMs(spec.getTask().getLeaseMs())
             .setLeaseAfterSequence(
                 DeferredLeases.chooseSequence(proposed, worker, spec, slot, replaced))
+            .setGangSize(spec.getGang() ? spec.getCount() : 0)
             .setExtra(goal.isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
     if (spec.getUpdate().getMinHealthyMs() > 0 && FeatureLevels.hasLevel4(proposed.getState())) {

@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
@@ -52,11 +53,12 @@ public record JobGoal(
             && record.getFinishedAtMs() == 0
             && !JobSpecs.isTemplate(spec)
             && (spec.getDependsOnCount() == 0 || record.getDependenciesMet());
-    // Until a revision is promoted, and after it has failed, it gets no further slots.
+    // Until a revision is promoted, and after it has failed, it gets no further slots. A gang
+    // has one revision, which only a revert changes.
     Rollout rollout = record.getRollout();
     boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
     JobVersion stored =
-        held
+        (held && !spec.getGang())
                 || (spec.getType() == JobType.SYSTEM
                     && rollout.getStatus() != Rollout.Status.SUCCEEDED)
             ? job.findStableOrFallbackVersion()
@@ -95,6 +97,9 @@ public record JobGoal(
    * many have a task. Only a current table tells, so with another no slot may start.
    */
   int countAllowedStarts(SlotTable table) {
+    if (getSpec().getGang()) {
+      return GangDecider.mayStart(this, table) ? Integer.MAX_VALUE : 0;
+    }
     int parallelism = getSpec().getParallelism();
     if (parallelism == 0) {
       return Integer.MAX_VALUE;

@@ -152,6 +152,8 @@ public final class Reconciler {
             : Vacancies.ofTarget(goal, table);
     if (goal.strategy().hasSlotPerWorker()) {
       filler.fillWorkerSlots(classifier, vacancies, workerIds);
+    } else if (goal.getSpec().getGang()) {
+      filler.fillGang(workerIds);
     } else {
       // Only a current table tells which extra slots are needed.
       int indexLimit = current ? Integer.MAX_VALUE : goal.getSpec().getCount();
@@ -383,8 +385,9 @@ public final class Reconciler {
     return goal.strategy().runsToCompletion()
         && goal.getSpec().getCount() > 0
         && table.getCount(SlotFlag.LIVE) == 0
-        && table.getCount(SlotFlag.COMPLETED) + table.getCount(SlotFlag.ABANDONED)
-            == goal.getSpec().getCount();
+        && (table.getCount(SlotFlag.COMPLETED) + table.getCount(SlotFlag.ABANDONED)
+                == goal.getSpec().getCount()
+            || (goal.getSpec().getGang() && table.getCount(SlotFlag.ABANDONED) > 0));
   }
 
   private void finishJob(JobState job, boolean failed, String reason) {
@@ -445,6 +448,7 @@ public final class Reconciler {
       return tracked.rebalanceMoves;
     }
     return goal.getSpec().getPlacement().getSpread().isEmpty()
+            || goal.getSpec().getGang()
             || !goal.strategy().movesTasks()
             || !tracked.table.hasAny(UPDATE_FLAGS)
             || new AvailabilityBudget(goal, tracked.table).getRolloutAllowance() == 0

@@ -10,6 +10,8 @@ import dev.tiller.core.jobs.rollout.CanaryHealth;
 public enum SlotFlag {
   /** It has a live task. */
   LIVE,
+  /** Only in a gang: its task is not told to stop. */
+  RUNNING,
   /** The {@code shutdown_delay} of one of its tasks has ended, or its stop is to be expedited. */
   SIGNAL_DUE,
   /** One of its tasks is in its {@code shutdown_delay}. */

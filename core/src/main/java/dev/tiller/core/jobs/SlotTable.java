@@ -117,7 +117,7 @@ public final class SlotTable {
     extraCount = newCount;
   }
 
-  boolean isCurrent() {
+  public boolean isCurrent() {
     return staleIndexes.isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.jobs.counted.GangDecider;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -137,6 +138,22 @@ final class VacancyFiller {
     }
     if (needsPass) {
       queue.markDirty(goal.job().name());
+    }
+  }
+
+  /** Starts every slot of a gang, each on the next of {@code workerIds} that fits, or none. */
+  void fillGang(List<Integer> workerIds) {
+    int count = goal.getSpec().getCount();
+    if (workerIds.size() < count) {
+      return;
+    }
+    int failureCount = GangDecider.countFailedAttempts(goal);
+    int index = 0;
+    for (int position = 0; position < workerIds.size() && index < count; position++) {
+      index += edit.startGangTask(index, failureCount, workerIds.get(position)) ? 1 : 0;
+    }
+    if (index < count) {
+      edit.discardWrite();
     }
   }
 

@@ -22,6 +22,9 @@ final class WorkerRequests {
     if (!Vacancies.hasAny(goal, tracked.table)) {
       return List.of();
     }
+    if (goal.getSpec().getGang()) {
+      return List.of(createGangRequest(proposed, goal));
+    }
     WorkerRequest stable =
         createRequest(proposed, goal, tracked, Vacancies.ofStable(goal, tracked.table));
     WorkerRequest target =
@@ -30,6 +33,25 @@ final class WorkerRequests {
       return List.of(Objects.requireNonNull(stable == null ? target : stable));
     }
     return List.of(stable, target);
+  }
+
+  private static WorkerRequest createGangRequest(ProposedState proposed, JobGoal goal) {
+    List<Slot> slots = goal.job().slots().toList();
+    proposed.addWork(slots.size() / 4);
+    return new WorkerRequest(
+        goal.job().name(),
+        goal.target().getRevision(),
+        goal.getSpec(),
+        goal.getSpec().getCount(),
+        slots.stream()
+            .filter(goal::isAvoidingWorker)
+            .map(slot -> slot.getLastEnd().getWorkerId())
+            .toList(),
+        /* failedWorkerIds= */ List.of(),
+        /* hasVacatedWorker= */ false,
+        /* isPinned= */ false,
+        _ -> true,
+        "");
   }
 
   /**

@@ -8,6 +8,9 @@ public final class JobSpecs {
   /** Separates a template's name from the suffix of its child. */
   public static final char CHILD_SEPARATOR = '@';
 
+  /** Bounds the one step and the one transaction that place a gang. */
+  public static final int MAX_GANG_SIZE = 1024;
+
   private JobSpecs() {}
 
   /** Returns whether the job launches children instead of running tasks. */
@@ -72,6 +75,7 @@ public final class JobSpecs {
             .setType(spec.getType())
             .setTask(spec.getTask())
             .setPlacement(spec.getPlacement())
+            .setGang(spec.getGang())
             .setRestartId(spec.getRestartId())
             .setOverridesImageStopSignal(spec.getOverridesImageStopSignal())
             .build();

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.state.WorkerUsage;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
@@ -26,6 +27,9 @@ public final class BlockedJobs {
   private static final int MAX_NARROW_WORKER_COUNT = 128;
   private static final int UPDATE_WORK = 30;
   private static final int CLASS_VISIT_WORK = 10;
+
+  private static final WorkerUsage UNSATISFIABLE_DEMAND =
+      new WorkerUsage(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
   public record Position(WorkerClass workerClass, FitTree.Node<WaitingJob> node) {}
 
@@ -54,7 +58,7 @@ public final class BlockedJobs {
   }
 
   public boolean hasJobBefore(long rank) {
-    return !isEmpty() && ranks.elementSet().first() < rank;
+    return !ranks.isEmpty() && ranks.elementSet().first() < rank;
   }
 
   /** Adds the job if it is absent, and {@code matchingWorkers} to its class, which it returns. */
@@ -62,9 +66,10 @@ public final class BlockedJobs {
     if (job.position == null) {
       Placement placement = job.getPlacement().toBuilder().clearSpread().build();
       WorkerClass workerClass = classesByPlacement.computeIfAbsent(placement, this::createClass);
-      job.position =
-          new Position(workerClass, workerClass.jobs.addValue(job, job.demand, job.rank));
-      ranks.add(job.rank);
+      // A gang needs its class, but no offer of a single worker. WaitingGangs wakes it.
+      WorkerUsage demand = job.isGang ? UNSATISFIABLE_DEMAND : job.demand;
+      job.position = new Position(workerClass, workerClass.jobs.addValue(job, demand, job.rank));
+      ranks.add(job.rank, job.isGang ? 0 : 1);
       updateBroadClass(workerClass);
     }
     WorkerClass workerClass = job.position.workerClass();
@@ -92,7 +97,7 @@ public final class BlockedJobs {
     WorkerClass workerClass = job.position.workerClass();
     workerClass.jobs.removeNode(job.position.node());
     job.position = null;
-    ranks.remove(job.rank);
+    ranks.remove(job.rank, job.isGang ? 0 : 1);
     updateBroadClass(workerClass);
     if (workerClass.jobs.findRoot() == null) {
       unlistWorkers(workerClass);

@@ -1,5 +1,6 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.placement.reservation.WaitingGangs;
 import com.google.common.base.CharMatcher;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
@@ -41,6 +42,8 @@ final class BlockedPlanHandler {
   private final Holds holds;
   private final StarvationGuard starvation;
   private final ClaimChecks claimChecks;
+  private final WaitingGangs gangs;
+  private final GangHolds gangHolds;
   private final Preemptions preemptions;
   private final PreemptionDeferrals deferrals;
 
@@ -48,6 +51,7 @@ final class BlockedPlanHandler {
       ProposedState proposed,
       PlacementQueue queue,
       Preemptions preemptions,
+      GangHolds gangHolds,
       PreemptionDeferrals deferrals) {
     this.proposed = proposed;
     this.waitingJobs = queue.waitingJobs;
@@ -56,6 +60,8 @@ final class BlockedPlanHandler {
     this.holds = queue.ledger.holds;
     this.starvation = queue.ledger.starvation;
     this.claimChecks = queue.ledger.claimChecks;
+    this.gangs = queue.ledger.gangs;
+    this.gangHolds = gangHolds;
     this.preemptions = preemptions;
     this.deferrals = deferrals;
   }
@@ -81,6 +87,9 @@ final class BlockedPlanHandler {
     job.conflictingWorkerIds.clear();
     if (!wasBlocked) {
       holds.requestChecks(job.name);
+    }
+    if (job.isGang) {
+      return blockGang(job, workerClass, plan, hadConflicts, wasBlocked);
     }
     if (missed.isComplete() || (wasBlocked && plan.getSequence() >= job.unconfirmedSequence)) {
       job.unconfirmedSequence = 0;
@@ -143,6 +152,31 @@ final class BlockedPlanHandler {
     if (mayFindMoreVictims && preemptedCount < uncoveredCount) {
       return NextSearch.createRetry(job, proposed.getNowNanos());
     }
+    return createPeriodicSearch(job);
+  }
+
+  private NextSearch blockGang(
+      WaitingJob gang, WorkerClass workerClass, Plan plan, boolean hadConflicts, boolean wasBlocked) {
+    NextSearch retry = gangs.findRetry(gang, plan.getSequence(), hadConflicts);
+    if (retry != null) {
+      return retry;
+    }
+    gangs.addGang(gang, workerClass, gangHolds.hasHolds(gang));
+    // Nothing is stopped or reserved for a gang that may fit in what its plan has not seen.
+    boolean isSettled =
+        !hadConflicts
+            && !gangs.hasRoom(gang)
+            && gangHolds.updateHolds(gang, workerClass, plan.getShortage());
+    if (gangHolds.hasHolds(gang) && !gangs.isHolder(gang)) {
+      gangs.addGang(gang, workerClass, true);
+    }
+    recordReason(gang, formatReason(gang, plan.getShortage()), wasBlocked);
+    return isSettled
+        ? createPeriodicSearch(gang)
+        : NextSearch.createRetry(gang, proposed.getNowNanos());
+  }
+
+  private NextSearch createPeriodicSearch(WaitingJob job) {
     long waitedNanos = job.getWaitedNanos(proposed);
     long delayNanos =
         job.isUnsatisfiable
@@ -152,7 +186,7 @@ final class BlockedPlanHandler {
   }
 
   private String formatReason(WaitingJob job, Shortage shortage) {
-    if (holds.getAwaitedTaskCount(job.name) > 0) {
+    if (holds.getAwaitedTaskCount(job.name) > 0 || (job.isGang && shortage.getPreemptionsCount() > 0 && gangHolds.hasHolds(job))) {
       return "waiting for stopping or preempted tasks to exit";
     }
     return job.isSystemJob

@@ -88,6 +88,7 @@ final class CapacityOfferDispatcher {
     if (workers != seenWorkers) {
       recordChanges(WorkerChanges.compareWorkers(seenWorkers, workers));
     }
+    ledger.gangs.wakeGangs();
   }
 
   /** Returns the comparison that {@link #pollChanges} would make now, for any thread to run. */
@@ -103,7 +104,11 @@ final class CapacityOfferDispatcher {
     if (changes.oldWorkers() == seenWorkers) {
       seenWorkers = changes.workers();
       long workLimit = proposed.getWork() + MAX_MATCH_WORK_PER_UNIT;
-      changes.changes().forEach(change -> recordChange(change, workLimit));
+      for (WorkerChanges.Change change : changes.changes()) {
+        recordChange(change, workLimit);
+        ledger.gangs.recordWorker(change.workerId(), change.worker());
+      }
+      ledger.gangs.wakeGangs();
     }
   }
 
@@ -217,6 +222,8 @@ final class CapacityOfferDispatcher {
       if (worker != null && !blockedJobs.matchWorker(worker, workerClass, workLimit)) {
         classifier.requestMatch(workerId);
         unmatchedFitCount += job.countFits(worker);
+      } else if (worker != null) {
+        ledger.gangs.recordWorker(workerId, worker);
       }
     }
     return unmatchedFitCount;
@@ -251,6 +258,7 @@ final class CapacityOfferDispatcher {
     if (match != null) {
       match.classIds().forEach(classId -> blockedJobs.addWorker(classId, match.workerId()));
       offers.addWorker(match.workerId());
+      ledger.gangs.recordWorker(match.workerId(), proposed.getState().findWorker(match.workerId()));
     }
     return match != null;
   }

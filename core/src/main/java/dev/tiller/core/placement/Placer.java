@@ -1,5 +1,7 @@
 package dev.tiller.core.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
@@ -75,6 +77,7 @@ public final class Placer {
   private final CapacityOfferDispatcher offerDispatcher;
   private final PreemptionDeferrals deferrals;
   private final Preemptions preemptions;
+  private final GangHolds gangHolds;
   private final BlockedPlanHandler blockedPlans;
   private final Rotation smallWork;
 
@@ -94,12 +97,13 @@ public final class Placer {
     offerDispatcher = queue.offerDispatcher;
     preemptions = new Preemptions(proposed, ledger.holds, jobQueue::markDirty);
     deferrals = new PreemptionDeferrals(proposed, ledger.offers);
-    blockedPlans = new BlockedPlanHandler(proposed, queue, preemptions, deferrals);
+    gangHolds = new GangHolds(ledger, preemptions);
+    blockedPlans = new BlockedPlanHandler(proposed, queue, preemptions, gangHolds, deferrals);
     smallWork =
         new Rotation(
             () -> offerDispatcher.applyNextMatch() || offerDispatcher.assignWorkers(),
             () -> wakeRefusedJob() || searches.startDueSearch(false),
-            () -> continuePreemption() || checkNextHold() || recheckShortage());
+            () -> continuePreemption() || writeGangHold() || checkNextHold() || recheckShortage());
   }
 
   /** Does one unit of the work that waits in no fair queue. Returns false if there was none. */
@@ -181,6 +185,7 @@ public final class Placer {
   public static boolean isPartitionable(QueuedPlan queued) {
     int workerCount = queued.plan.getWorkerIdsCount();
     return !queued.job.isSystemJob
+        && !queued.job.isGang
         && !queued.plan.hasShortage()
         && queued.appliedCount == 0
         && workerCount > 0
@@ -213,6 +218,9 @@ public final class Placer {
 
   /** Returns the end of the placements from {@code startIndex} that one step may check. */
   private int findUnitEnd(WaitingJob job, List<Integer> workerIds, int startIndex) {
+    if (job.isGang) {
+      return workerIds.size();
+    }
     int indexLimit = Math.min(workerIds.size(), startIndex + QueuedPlan.PLACEMENTS_PER_UNIT);
     int index = startIndex;
     for (int checkWork = 0; index < indexLimit && checkWork < CHECK_WORK_PER_UNIT; index++) {
@@ -264,15 +272,21 @@ public final class Placer {
 
   private void recordConflicts(WaitingJob job, List<Integer> workerIds, int placedCount) {
     offerDispatcher.pollChanges();
+    // A gang's plan is refused as a whole, although most of its workers may still have room.
+    Multiset<Integer> unplacedIds = HashMultiset.create(job.isGang ? workerIds : List.of());
+    int oldCount = job.conflictingWorkerIds.size();
     for (int workerId : workerIds) {
       WorkerState worker = proposed.getState().findWorker(workerId);
-      if (placedCount == 0
+      if ((placedCount == 0 && !job.isGang)
           || worker == null
-          || job.countFits(worker) == 0
+          || job.countFits(worker) < Math.max(1, unplacedIds.count(workerId))
           || !job.acceptsWorker(proposed, worker)
           || ledger.hasPendingOffer(worker, job.rank)) {
         job.conflictingWorkerIds.add(workerId);
       }
+    }
+    if (job.isGang && job.conflictingWorkerIds.size() == oldCount) {
+      job.conflictingWorkerIds.addAll(workerIds);
     }
   }
 
@@ -285,6 +299,7 @@ public final class Placer {
     NextSearch next = NextSearch.NOW;
     if (job.hasSearchError) {
       blockedPlans.recordReason(job, "the search for workers failed: " + plan.getError(), true);
+      ledger.gangs.removeGang(job);
       next = NextSearch.createRetry(job, proposed.getNowNanos());
     } else if (plan.hasShortage()) {
       next = blockedPlans.blockJob(job, plan);
@@ -323,6 +338,16 @@ public final class Placer {
       work.chargeJob(target.job.name, work.readOwnCost() - startCost);
     }
     return target != null;
+  }
+
+  private boolean writeGangHold() {
+    GangHolds.Step step = gangHolds.pollStep();
+    if (step != null && step.gang().isBlocked()) {
+      long startCost = work.readOwnCost();
+      client.runGuarded(step.gang().name, step.action());
+      work.chargeJob(step.gang().name, work.readOwnCost() - startCost);
+    }
+    return step != null;
   }
 
   private boolean wakeRefusedJob() {

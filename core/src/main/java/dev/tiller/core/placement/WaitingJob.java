@@ -44,7 +44,7 @@ public final class WaitingJob {
   /** A job with more waiting tasks than this is bulk work. */
   static final int BULK_TASK_COUNT = 512;
 
-  private static final int MAX_TASKS_PER_EVALUATION = 1024;
+  private static final int MAX_TASKS_PER_EVALUATION = JobSpecs.MAX_GANG_SIZE;
   private static final int MAX_RECENT_PLACEMENT_COUNT = 3 * MAX_TASKS_PER_EVALUATION;
   private static final int HUGE_TASK_COUNT = 16 * BULK_TASK_COUNT;
   private static final int EVALUATION_WORK = 20;
@@ -56,6 +56,7 @@ public final class WaitingJob {
   public final long rank;
   public final WorkerUsage demand;
   public final boolean isSystemJob;
+  public final boolean isGang;
   public final boolean isOnePerWorker;
   public final long createdAtNanos;
 
@@ -110,6 +111,7 @@ public final class WaitingJob {
     this.request = request;
     this.peakTaskCount = request.taskCount();
     this.isSystemJob = spec.getType() == JobType.SYSTEM;
+    this.isGang = spec.getGang();
     this.rank = Ranks.createRank(spec.getPriority(), isSystemJob, waitingSinceMicros);
     this.demand = Fit.getDemand(spec.getTask().getResources());
     this.isOnePerWorker =
@@ -122,6 +124,8 @@ public final class WaitingJob {
     JobSpec spec = request.spec();
     return spec.getPriority() == other.getPriority()
         && isSystemJob == (other.getType() == JobType.SYSTEM)
+        && isGang == other.getGang()
+        && (!isGang || spec.getCount() == other.getCount())
         && spec.getTask().getResources().equals(other.getTask().getResources())
         && spec.getPlacement().equals(other.getPlacement());
   }
@@ -255,6 +259,7 @@ public final class WaitingJob {
             .setTaskCount(Math.min(getTaskCount(), MAX_TASKS_PER_EVALUATION))
             .addAllAvoidedWorkerIds(request.avoidedWorkerIds())
             .addAllFailedWorkerIds(failedWorkerIds)
+            .setGang(isGang)
             .setHasVacatedWorker(request.hasVacatedWorker())
             .addAllConflictingWorkerIds(conflictingWorkerIds);
     JobSpec spec = request.spec();

@@ -86,7 +86,7 @@ public final class WaitingJobs {
   /** A blocked job needs no claim: it is offered capacity in its turn. */
   private void updateLargeClaim(WaitingJob job, int vacancyCount) {
     if (!job.isSystemJob) {
-      boolean isPlacing = !job.isBlocked() && !job.hasSearchError;
+      boolean isPlacing = (!job.isBlocked() || ledger.gangs.isWoken(job)) && !job.hasSearchError;
       ledger.claims.setClaim(job, isPlacing ? countWaitingTasks(job.name, vacancyCount) : 0);
     }
   }

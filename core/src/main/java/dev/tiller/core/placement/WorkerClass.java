@@ -21,6 +21,9 @@ public final class WorkerClass {
   /** The members of a broad class. */
   public @Nullable BitSet workerBits;
 
+  /** Until then no gang reserves these workers, because the last one made no progress. */
+  public long gangPauseEndNanos = Long.MIN_VALUE;
+
   /** A broad class's position among the others. */
   FitTree.@Nullable Node<WorkerClass> node;
 

@@ -82,7 +82,6 @@ public final class HoldQueues {
   public static boolean mayEnqueue(List<Hold> earlierHolds, Resources resources) {
     return !earlierHolds.isEmpty()
         && earlierHolds.size() < MAX_HOLD_COUNT
-        && earlierHolds.getFirst().getAwaitedTaskCount() > 0
         && !hasStaticPort(resources);
   }
 

@@ -35,7 +35,10 @@ final class PlanSearch {
         placeTasks();
         survey = new WorkerSurvey(candidates);
       }
-      if (candidates.getMissingTaskCount() > 0) {
+      if (candidates.getMissingTaskCount() > 0 && evaluation.getGang()) {
+        new GangSearch(candidates, survey).completeShortage(describeShortage(survey, 0), preemptibleCapacities);
+        return plan.setShortage(shortage);
+      } else if (candidates.getMissingTaskCount() > 0) {
         // One faulty server can mark any worker as disconnected, so that status must not cause a
         // stop; only a majority can mark it as down.
         int taskCount =
@@ -44,6 +47,9 @@ final class PlanSearch {
                 - survey.getDisconnectedFitCount();
         plan.setShortage(describeShortage(survey, taskCount));
       }
+    }
+    if (evaluation.getGang()) {
+      GangSearch.chooseSpareWorkers(candidates);
     }
     IntList workerIds = candidates.getChosenWorkerIds();
     for (int i = 0; i < workerIds.size(); i++) {
@@ -102,7 +108,7 @@ final class PlanSearch {
     return true;
   }
 
-  private Shortage describeShortage(WorkerSurvey survey, int victimTaskCount) {
+  private Shortage.Builder describeShortage(WorkerSurvey survey, int victimTaskCount) {
     shortage
         .setReason(survey.formatReason())
         .setMatchingWorkers(ByteString.copyFrom(survey.getMatchingWorkers().toByteArray()))
@@ -121,6 +127,6 @@ final class PlanSearch {
       shortage.addAllReservableWorkerIds(
           ReservationSearch.findWorkers(candidates, survey.getHostIds()));
     }
-    return shortage.build();
+    return shortage;
   }
 }

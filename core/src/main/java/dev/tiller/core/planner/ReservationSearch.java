@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * if such a job runs on it, and if the task would fit beside the services that came before it.
  */
 public final class ReservationSearch {
-  private static final int SAMPLE_SIZE = 256;
+  static final int SAMPLE_SIZE = 256;
 
   private record Choice(int workerId, double shortfall) {}
 
@@ -56,14 +56,17 @@ public final class ReservationSearch {
     return false;
   }
 
-  private static boolean isOvertaken(Candidates candidates, WorkerState worker) {
+  /** Returns whether the task was started after the evaluation's job began to wait. */
+  static boolean isLater(Candidates candidates, AssignedSlot assigned) {
     long rank = candidates.evaluation.getRank();
-    Predicate<AssignedSlot> isLater =
-        assigned ->
-            assigned.slot().getTask().getRequestedAtMs() > Ranks.getWaitingSinceMicros(rank) / 1000
-                && !assigned.jobName().equals(candidates.evaluation.getJobName())
-                && PreemptibleCapacities.getVictimPriority(candidates.state, assigned.jobName())
-                    <= Ranks.getPriority(rank);
+    return assigned.slot().getTask().getRequestedAtMs() > Ranks.getWaitingSinceMicros(rank) / 1000
+        && !assigned.jobName().equals(candidates.evaluation.getJobName())
+        && PreemptibleCapacities.getVictimPriority(candidates.state, assigned.jobName())
+            <= Ranks.getPriority(rank);
+  }
+
+  private static boolean isOvertaken(Candidates candidates, WorkerState worker) {
+    Predicate<AssignedSlot> isLater = assigned -> isLater(candidates, assigned);
     return fitsBesideServices(candidates, worker, isLater)
         && worker.slots().stream().anyMatch(isLater);
   }

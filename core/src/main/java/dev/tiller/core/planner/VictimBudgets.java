@@ -40,8 +40,14 @@ final class VictimBudgets {
     this.meter = meter;
   }
 
-  /** Returns an unlimited budget for a batch task, and for one that is unavailable already. */
+  /**
+   * Returns an unlimited budget for a batch task, and for one that is unavailable already. A gang
+   * has none, because all its tasks stop with the victim.
+   */
   Budget getBudget(AssignedSlot victim) {
+    if (victim.slot().getTask().getGangSize() > 1) {
+      return budgetsByJobName.computeIfAbsent(victim.jobName(), _ -> new Budget(0, 0));
+    }
     return isHealthy(victim.slot().getTask())
         ? budgetsByJobName.computeIfAbsent(victim.jobName(), this::createBudget)
         : unlimited;

@@ -1,5 +1,6 @@
 package dev.tiller.core.planner;
 
+import dev.tiller.core.model.JobSpecs;
 import com.google.common.collect.ComparisonChain;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Hold;
@@ -26,6 +27,9 @@ final class VictimSearch {
   static final int MAX_WORKER_COUNT = 16;
 
   private static final int MAX_VICTIM_COUNT = 128;
+
+  /** A gang has one plan for all its tasks. */
+  private static final int MAX_GANG_VICTIM_COUNT = 32 * JobSpecs.MAX_GANG_SIZE;
 
   /** The search selects victims on this many more workers than it can use, to compare them. */
   private static final int EXTRA_WORKER_COUNT = 32;
@@ -93,7 +97,10 @@ final class VictimSearch {
                 ? Selection.DISRUPTION_ORDER.thenComparingDouble(
                     selection -> selection.selector().computeShortfall())
                 : Selection.DISRUPTION_ORDER);
-    int sampleSize = Math.min(taskCount, MAX_WORKER_COUNT) + EXTRA_WORKER_COUNT;
+    boolean isGang = candidates.evaluation.getGang();
+    int maxWorkerCount = isGang ? taskCount : MAX_WORKER_COUNT;
+    int maxVictimCount = isGang ? MAX_GANG_VICTIM_COUNT : MAX_VICTIM_COUNT;
+    int sampleSize = Math.min(taskCount, maxWorkerCount) + EXTRA_WORKER_COUNT;
     PriorityQueue<Host> hosts = rankHosts(hostIds, sampleSize);
     while (!hosts.isEmpty() && selections.size() < sampleSize) {
       addSelection(selections, createSelector(hosts.remove()));
@@ -102,11 +109,11 @@ final class VictimSearch {
     IntSet workerIds = new IntOpenHashSet();
     int victimCount = 0;
     for (int index = 0;
-        index < taskCount && victimCount < MAX_VICTIM_COUNT && !selections.isEmpty();
+        index < taskCount && victimCount < maxVictimCount && !selections.isEmpty();
         index++) {
       Selection selection = removeBestSelection(selections, hosts);
       VictimSelector selector = selection.selector();
-      if (workerIds.add(selector.getWorkerId()) && workerIds.size() > MAX_WORKER_COUNT) {
+      if (workerIds.add(selector.getWorkerId()) && workerIds.size() > maxWorkerCount) {
         break;
       }
       victimCount += selection.victims().size();

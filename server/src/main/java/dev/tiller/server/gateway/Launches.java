@@ -1,5 +1,10 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.state.GangPeers;
+import java.util.List;
+import dev.tiller.core.model.Variable;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
@@ -24,6 +29,10 @@ final class Launches {
   /** A larger launch that the worker may have from elsewhere is sent only on request. */
   private static final int MAX_SMALL_BYTES = 1024;
 
+  /** All tasks of a gang have the same template, which takes a visit of each slot to build. */
+  private static final Cache<JobState, TaskTemplate> GANG_TEMPLATES =
+      CacheBuilder.newBuilder().weakKeys().maximumSize(64).build();
+
   private Launches() {}
 
   /**
@@ -34,26 +43,29 @@ final class Launches {
       ClusterState state, String jobName, Slot slot, Task task) {
     JobState job = state.findJob(jobName);
     JobVersion version = job == null ? null : job.findRevision(task.getRevision());
-    if (version == null || !mayStart(slot, task)) {
+    if (job == null || version == null || !mayStart(slot, task)) {
       return null;
     }
     JobSpec spec = version.getSpec();
-    if (spec.getTask().getLeaseMs() != task.getLeaseMs()) {
+    TaskTemplate template =
+        task.getGangSize() == 0 ? spec.getTask() : addPeers(state, job, slot, task, spec.getTask());
+    if (template == null || template.getLeaseMs() != task.getLeaseMs()) {
       return null;
     }
     long volumeId = Volumes.hasSlotVolume(spec) ? slot.getVolume().getId() : 0;
     TaskLaunch.Builder launch = TaskLaunch.newBuilder();
-    if (spec.getType() != JobType.BATCH) {
+    // A task of a gang must not restart in place, without its peers.
+    if (spec.getType() != JobType.BATCH && !spec.getGang()) {
       launch.setRestart(spec.getRestart());
     }
     return launch
         .setTaskId(task.getId())
         .setJobName(jobName)
         .setSlotIndex(slot.getIndex())
-        .setSlotCount(spec.getCount())
+        .setSlotCount(spec.getGang() ? task.getGangSize() : spec.getCount())
         .setJobVersion(task.getJobVersion())
         .setJobType(spec.getType())
-        .setTemplate(spec.getTask())
+        .setTemplate(template)
         .setUsesImageStopSignal(spec.getUsesImageStopSignal())
         .setVolumeId(volumeId)
         .setClusterId(volumeId == 0 ? 0 : state.getClusterInfo().getClusterId())
@@ -72,6 +84,24 @@ final class Launches {
                 ? task.getMinHealthyMs()
                 : spec.getUpdate().getMinHealthyMs())
         .build();
+  }
+
+  /** A packed template may have variables too, so a worker of any release sets these. */
+  private static @Nullable TaskTemplate addPeers(
+      ClusterState state, JobState job, Slot slot, Task task, TaskTemplate template) {
+    TaskTemplate cached = GANG_TEMPLATES.getIfPresent(job);
+    if (cached != null) {
+      return cached;
+    }
+    List<Variable> variables =
+        GangPeers.listVariables(
+            state, job, slot.getIndex(), task, template.getResources().getPortNamesList());
+    if (variables == null) {
+      return null;
+    }
+    TaskTemplate withPeers = template.toBuilder().addAllEnv(variables).build();
+    GANG_TEMPLATES.put(job, withPeers);
+    return withPeers;
   }
 
   /** Bounds the size of {@code launch} with all its content. It is constant for a task. */

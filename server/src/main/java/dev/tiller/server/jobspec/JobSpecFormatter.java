@@ -79,6 +79,7 @@ public final class JobSpecFormatter {
             spec.getShutdownDelayMs() == 0 && !spec.hasExport()
                 ? null
                 : formatDuration(spec.getShutdownDelayMs()))
+        .gang(spec.getGang() ? true : null)
         .parallelism(spec.getParallelism() == 0 ? null : spec.getParallelism())
         .schedule(spec.hasSchedule() ? formatSchedule(spec.getSchedule()) : null)
         .parameters(spec.hasParameters() ? formatParameters(spec.getParameters()) : null)

@@ -80,6 +80,7 @@ public final class JobSpecParser {
     ExportFields.parseExport(job.export(), builder);
     parseAvailabilityFields(job, builder);
     parseBatchFields(job, builder);
+    GangFields.parseGang(job, builder);
     VolumeFields.checkSlotVolumes(job, builder);
     InputParser.checkSelfListing(builder.getName(), task);
     JobSpec spec = builder.build();

@@ -29,6 +29,7 @@ public final class ExpectedEvaluations {
         || JobSpecs.isTemplate(spec)
         || spec.getDependsOnCount() > 0
         || spec.getParallelism() > 0
+        || spec.getGang()
         || Math.max(spec.getCount(), job == null ? 0 : job.slots().size()) > MAX_SLOT_COUNT) {
       return null;
     }

@@ -32,6 +32,7 @@ public final class FeatureGate {
           new Feature(
               "restart.at_most_once",
               command -> command.getPutJob().getSpec().getRestart().getAtMostOnce()),
+          new Feature("gang", command -> command.getPutJob().getSpec().getGang()),
           new Feature("labels", command -> command.getPutJob().getSpec().getLabelsCount() > 0),
           new Feature("parallelism", command -> command.getPutJob().getSpec().getParallelism() > 0),
           new Feature("restart --failed", command -> command.getRestartJob().getOnlyFailed()),

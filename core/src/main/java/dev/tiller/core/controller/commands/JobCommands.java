@@ -131,9 +131,12 @@ public final class JobCommands {
               && !AutomaticReverts.wouldChangeCount(job)) {
             return Results.createJobResult(Code.UNCHANGED, job.record().getVersion());
           }
-          JobWrite.Builder write =
-              JobVersions.writeSpec(
-                  proposed, job, job.getSpec().toBuilder().setCount(command.getCount()).build());
+          JobSpec spec = job.getSpec().toBuilder().setCount(command.getCount()).build();
+          CommandResult conflict = findConflict(job, spec);
+          if (conflict != null) {
+            return conflict;
+          }
+          JobWrite.Builder write = JobVersions.writeSpec(proposed, job, spec);
           write.getJobBuilder().clearDeferredCount();
           if (write.getPutVersions(0).getCountOrigin() == CountOrigin.INHERITED) {
             write.getPutVersionsBuilder(0).setCountOrigin(CountOrigin.SCALING);
@@ -270,6 +273,11 @@ public final class JobCommands {
           if (!JobStrategy.forType(job.getSpec().getType()).movesTasks()) {
             return Results.createError(
                 Code.INVALID, "job=%s is not a service, so its tasks do not move", job.name());
+          } else if (job.getSpec().getGang()) {
+            return Results.createError(
+                Code.INVALID,
+                "job=%s is a gang, whose tasks move only together; run `tiller job restart %1$s`",
+                job.name());
           }
           if (job.record().getStopped()) {
             return createStoppedConflict(job);
@@ -435,7 +443,15 @@ public final class JobCommands {
   }
 
   private @Nullable CommandResult findConflict(@Nullable JobState job, JobSpec spec) {
-    String problem = job == null ? null : TypeChanges.findProblem(job, spec.getType());
+    if (spec.getGang() && spec.getCount() > JobSpecs.MAX_GANG_SIZE) {
+      return Results.createError(
+          Code.INVALID,
+          "job=%s is a gang, whose count=%d must not exceed %d",
+          spec.getName(),
+          spec.getCount(),
+          JobSpecs.MAX_GANG_SIZE);
+    }
+    String problem = job == null ? null : TypeChanges.findProblem(job, spec);
     if (problem == null) {
       problem = RouteClaims.findConflict(proposed.getState(), spec);
     }

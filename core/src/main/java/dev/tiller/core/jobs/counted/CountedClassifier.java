@@ -48,6 +48,7 @@ public final class CountedClassifier extends SlotClassifier {
     long flags = slot != null && slot.hasTask() ? classifyPosition(index, slot.getTask()) : 0;
     if (index < spec.getCount()) {
       flags |= REGULAR.mask | classifyDesiredSlot(index, slot);
+      flags &= ~SlotFlag.LOCAL_VACANCY.maskIf(spec.getGang());
       boolean isVacant = TARGET_VACANCY.isIn(flags) || VOLUME_MISSING.isIn(flags);
       return flags | PRIOR_VACANCY.maskIf(isVacant && wasEmptyBeforeRollout(index, slot));
     } else if (goal.strategy().movesTasks() && index < spec.getCount() + extraCount) {
@@ -59,7 +60,8 @@ public final class CountedClassifier extends SlotClassifier {
   private long classifyPosition(int index, Task task) {
     return Slots.isStopping(task)
         ? 0
-        : EXTRA_UNMARKED.maskIf(task.getExtra() != goal.isExtra(index))
+        : SlotFlag.RUNNING.maskIf(spec.getGang())
+            | EXTRA_UNMARKED.maskIf(task.getExtra() != goal.isExtra(index))
             | UPDATE_BEGUN.maskIf(
                 inputs.limitedToCanaries() && task.getRevision() == inputs.targetRevision());
   }

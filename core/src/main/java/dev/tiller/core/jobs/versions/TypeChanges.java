@@ -7,12 +7,17 @@ import dev.tiller.core.state.JobState;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** A job's type changes only between two runs, so no rollout has versions of two types. */
+/** A job's type and {@code gang} change only between two runs, so no rollout mixes them. */
 public final class TypeChanges {
   private TypeChanges() {}
 
-  /** Returns why {@code job} may not get a version of {@code type}, or null if it may. */
-  public static @Nullable String findProblem(JobState job, JobType type) {
+  /** Returns why {@code job} may not get {@code spec}, or null if it may. */
+  public static @Nullable String findProblem(JobState job, JobSpec spec) {
+    if (isLive(job) && job.getSpec().getGang() != spec.getGang()) {
+      return "job=%s is live, so it cannot change to gang=%s; run `tiller job stop %1$s` first"
+          .formatted(job.name(), spec.getGang());
+    }
+    JobType type = spec.getType();
     JobVersion last = job.findVersion(job.record().getVersion());
     if (last == null || last.getSpec().getType() == type) {
       return null;
@@ -31,13 +36,14 @@ public final class TypeChanges {
   }
 
   /**
-   * Returns whether {@code spec} begins a new run, because {@code job} has another type, and has
+   * Returns whether {@code spec} begins a new run, because {@code job} has another type or {@code gang}, and has
    * finished or has lost its current version.
    */
   static boolean beginsRun(JobState job, JobSpec spec) {
     return !isLive(job)
         && !job.versions().isEmpty()
-        && job.versions().getLast().getSpec().getType() != spec.getType();
+        && (job.versions().getLast().getSpec().getType() != spec.getType()
+            || job.versions().getLast().getSpec().getGang() != spec.getGang());
   }
 
   private static boolean isLive(JobState job) {

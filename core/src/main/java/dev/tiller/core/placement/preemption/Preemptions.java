@@ -40,7 +40,7 @@ public final class Preemptions {
   /** The capacity of one worker once its stopping tasks and the chosen victims have exited. */
   public static final class Target {
     public final WaitingJob job;
-    final WorkerState worker;
+    public final WorkerState worker;
     final int maxTaskCount;
 
     /** The tasks for which the job already holds the worker. */
@@ -51,7 +51,7 @@ public final class Preemptions {
 
     final ArrayDeque<Long> victimTaskIds = new ArrayDeque<>();
     WorkerUsage free;
-    int taskCount;
+    public int taskCount;
 
     Target(
         ClusterState state,
@@ -93,6 +93,17 @@ public final class Preemptions {
 
   /** Frees capacity for at most {@code maxTaskCount} tasks, and returns for how many it did. */
   public int preemptTasks(WaitingJob job, List<Preemption> preemptions, int maxTaskCount) {
+    int taskCount = 0;
+    int stopCount = 0;
+    for (Target target : checkVictims(job, preemptions, maxTaskCount)) {
+      stopCount += holdTarget(target, MAX_STOPS_PER_STEP - stopCount);
+      taskCount += target.taskCount;
+    }
+    return taskCount;
+  }
+
+  /** Returns the workers on which the victims make room for a task. It changes nothing. */
+  public List<Target> checkVictims(WaitingJob job, List<Preemption> preemptions, int maxTaskCount) {
     Map<Integer, Target> targets = new LinkedHashMap<>();
     Multiset<String> healthyVictimJobNames = HashMultiset.create();
     int taskCount = 0;
@@ -104,14 +115,21 @@ public final class Preemptions {
         taskCount++;
       }
     }
-    int stopCount = 0;
-    for (Target target : targets.values()) {
-      if (target.taskCount > 0) {
-        stopCount += stopVictims(target, MAX_STOPS_PER_STEP - stopCount);
-        holds.addHold(target.worker.id(), job, target.awaitedTaskCount + target.taskCount, 0);
-      }
+    return targets.values().stream().filter(target -> target.taskCount > 0).toList();
+  }
+
+  /** Holds a worker of a gang and stops its victims, unless it has changed hands since its check. */
+  public void preemptForGang(Target target) {
+    if (findTarget(target.job, target.worker.id()) != null) {
+      holdTarget(target, MAX_STOPS_PER_STEP);
     }
-    return taskCount;
+  }
+
+  /** Returns the number of stops. */
+  private int holdTarget(Target target, int maxStopCount) {
+    int stopCount = stopVictims(target, maxStopCount);
+    holds.addHold(target.worker.id(), target.job, target.awaitedTaskCount + target.taskCount, 0);
+    return stopCount;
   }
 
   public @Nullable Target pollUnfinishedTarget() {
@@ -167,7 +185,8 @@ public final class Preemptions {
             worker.info(), JobSpecs.getEffectivePlacement(job.request.spec()))) {
       return null;
     }
-    Hold ownHold = HoldQueues.findPreemptionHold(worker, job.name);
+    // A gang's plan replaces its holds.
+    Hold ownHold = job.isGang ? null : HoldQueues.findPreemptionHold(worker, job.name);
     if (ownHold != null
         && (job.isOnePerWorker || job.request.isPinned() || hasUnfinishedTarget(workerId))) {
       return null;

@@ -39,6 +39,10 @@ public final class FitCounts {
     return workerId;
   }
 
+  int getCount(int workerId) {
+    return workerId < countsByWorker.size() ? countsByWorker.getInt(workerId) : 0;
+  }
+
   void setExactCount(int workerId, int count) {
     if (workerId >= countsByWorker.size()) {
       countsByWorker.ensureCapacity(2 * Integer.highestOneBit(workerId + 1));

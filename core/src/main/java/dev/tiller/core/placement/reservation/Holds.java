@@ -1,5 +1,6 @@
 package dev.tiller.core.placement.reservation;
 
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Hold;
@@ -34,6 +35,7 @@ public final class Holds {
   private static final class JobHolds {
     final IntLinkedOpenHashSet workerIds = new IntLinkedOpenHashSet();
     int awaitedTaskCount;
+    int reservedTaskCount;
   }
 
   private static final JobHolds NO_HOLDS = new JobHolds();
@@ -54,7 +56,7 @@ public final class Holds {
     List<Hold> holds = indexHolds(change.worker(), 1);
     for (Hold hold : oldHolds) {
       boolean isKept = holds.contains(hold);
-      if (!isKept || (change.hasFreed() && hold.getAwaitedTaskCount() == 0)) {
+      if (!isKept || (change.hasFreed() && hold.getAwaitedTaskCount() == 0 && !isGang(hold))) {
         requestSearch.accept(hold.getJobName());
       }
       if (holds.stream().noneMatch(other -> other.getJobName().equals(hold.getJobName()))) {
@@ -69,6 +71,11 @@ public final class Holds {
     requestCheck(change.worker());
   }
 
+  boolean isGang(Hold hold) {
+    JobState job = proposed.getState().findVisibleJob(hold.getJobName());
+    return job != null && job.getSpec().getGang();
+  }
+
   /** Adds the worker's holds to their jobs' counts {@code factor} times, and returns them. */
   private List<Hold> indexHolds(@Nullable WorkerState worker, int factor) {
     if (worker == null || !worker.hasHold()) {
@@ -78,6 +85,7 @@ public final class Holds {
     for (Hold hold : holds) {
       JobHolds jobHolds = holdsByJob.computeIfAbsent(hold.getJobName(), _ -> new JobHolds());
       jobHolds.workerIds.add(worker.id());
+      jobHolds.reservedTaskCount += factor * hold.getReservedTaskCount();
       if (hold.getAwaitedTaskCount() > 0) {
         proposed.addWork(worker.getSlotCount() / 4);
         jobHolds.awaitedTaskCount += factor * HoldQueues.countUnplacedTasks(worker, hold);
@@ -86,13 +94,17 @@ public final class Holds {
     return holds;
   }
 
-  IntSet getWorkerIds(String jobName) {
+  public IntSet getWorkerIds(String jobName) {
     return holdsByJob.getOrDefault(jobName, NO_HOLDS).workerIds;
   }
 
   /** Returns for how many of the job's unplaced tasks victims are exiting. */
   public int getAwaitedTaskCount(String jobName) {
     return holdsByJob.getOrDefault(jobName, NO_HOLDS).awaitedTaskCount;
+  }
+
+  public int getReservedTaskCount(String jobName) {
+    return holdsByJob.getOrDefault(jobName, NO_HOLDS).reservedTaskCount;
   }
 
   /** Queues the job's holds for {@link #checkHolds}. */
@@ -123,24 +135,28 @@ public final class Holds {
   void checkHolds(WorkerState worker, WaitingJobs waitingJobs, boolean isPaused) {
     List<Hold> oldHolds = HoldQueues.listHolds(worker);
     List<Hold> holds = new ArrayList<>();
-    for (Hold hold : oldHolds) {
+    for (int index = 0; index < oldHolds.size(); index++) {
+      Hold hold = oldHolds.get(index);
       proposed.addWork(worker.getSlotCount());
       WaitingJob job = findHolder(worker, hold, waitingJobs);
+      int unplacedCount = HoldQueues.countUnplacedTasks(worker, hold);
       if (job == null
-          || (isPaused && hold.getReservedTaskCount() > 0)
-          || HoldQueues.countUnplacedTasks(worker, hold) == 0) {
+          || (isPaused && hold.getReservedTaskCount() > 0 && !job.isGang)
+          || unplacedCount == 0) {
         continue;
       }
       // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.
+      // After an earlier hold has ended, that turn has yet to come.
       boolean hasNoVictimLeft =
           hold.getAwaitedTaskCount() > 0
-              && hold.equals(oldHolds.getFirst())
+              && holds.size() == index
               && job.isBlocked()
+              && !(job.isGang && job.countFits(worker) >= unplacedCount)
               && !hasExitingTask(worker, hold);
       if (!hasNoVictimLeft) {
         holds.add(
             hold.hasResources() ? hold.toBuilder().setResources(job.getResources()).build() : hold);
-      } else if (oldHolds.size() == 1 && job.countFits(worker) == 0) {
+      } else if (oldHolds.size() == 1 && !job.isGang && job.countFits(worker) == 0) {
         // An earlier job took some of the capacity. The rest is kept for the job's next search.
         holds.add(createHold(job, 0, 0));
       }
@@ -195,6 +211,14 @@ public final class Holds {
     List<Hold> holds = HoldQueues.listEarlierHolds(worker, job.name, job.rank);
     holds.add(createHold(job, awaitedTaskCount, reservedTaskCount));
     writeHolds(workerId, holds);
+  }
+
+  public void removeHold(int workerId, String jobName) {
+    WorkerState worker = proposed.getState().findWorker(workerId);
+    List<Hold> holds = worker == null ? new ArrayList<>() : HoldQueues.listHolds(worker);
+    if (holds.removeIf(hold -> hold.getJobName().equals(jobName))) {
+      writeHolds(workerId, holds);
+    }
   }
 
   private Hold createHold(WaitingJob job, int awaitedTaskCount, int reservedTaskCount) {

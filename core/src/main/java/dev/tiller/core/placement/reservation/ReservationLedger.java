@@ -39,6 +39,7 @@ public final class ReservationLedger {
   public final Claims claims;
   public final ClaimChecks claimChecks;
   public final PendingOffers offers;
+  public final WaitingGangs gangs;
 
   private final ProposedState proposed;
   private final BlockedJobs blockedJobs;
@@ -64,6 +65,7 @@ public final class ReservationLedger {
     offers = new PendingOffers(work);
     claims = new Claims(proposed, work, this::retryRefusals);
     claimChecks = new ClaimChecks(proposed, claims, offers::addWorker);
+    gangs = new WaitingGangs(proposed, claims, requestSearch);
   }
 
   public void recordChange(WorkerChanges.Change change, boolean hasNewInfo) {
@@ -105,6 +107,12 @@ public final class ReservationLedger {
     return hasVacatingJob(workerId, rank) ? vacatingJobNamesByWorker.remove(workerId) : null;
   }
 
+  /** Returns for how many tasks the job needs no further victims; for a gang, all or none. */
+  public int countAwaitedTasks(WaitingJob job) {
+    int count = holds.getAwaitedTaskCount(job.name);
+    return job.isGang && count != job.getTaskCount() ? 0 : count;
+  }
+
   /** The holders get their offers first, after which the worker is checked again. */
   public void checkHolds(WorkerState worker, WaitingJobs waitingJobs) {
     if (!offers.containsWorker(worker.id())) {
@@ -115,6 +123,7 @@ public final class ReservationLedger {
   /** Ends the job's reservations, because it has no task to place. */
   public void releaseJob(WaitingJob job) {
     starvation.removeJob(job);
+    gangs.removeGang(job);
     holds.requestChecks(job.name);
   }
 

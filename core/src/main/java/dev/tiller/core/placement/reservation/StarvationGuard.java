@@ -91,8 +91,13 @@ public final class StarvationGuard {
         history.progressNanos = proposed.getNowNanos();
         history.minSlotCount = worker.getSlotCount();
       }
-    } else if (history != null && reservationsByWorker.remove(workerId) != null) {
-      notifyContender(workerId);
+    } else if (history != null) {
+      Hold ended = reservationsByWorker.remove(workerId);
+      // Only the last of a gang's many holds makes room within the limit.
+      if (ended != null
+          && (!holds.isGang(ended) || holds.getReservedTaskCount(ended.getJobName()) == 0)) {
+        notifyContender(workerId);
+      }
     }
   }
 
@@ -119,7 +124,7 @@ public final class StarvationGuard {
     contenders.remove(job);
   }
 
-  /** Returns how many more workers the job may reserve now. */
+  /** Returns how many more workers the job may reserve now. Any number allows a whole gang. */
   public int countAllowedReservations(WaitingJob job) {
     if (job.position == null
         || job.isUnsatisfiable
@@ -129,9 +134,16 @@ public final class StarvationGuard {
     }
     WorkerClass workerClass = job.position.workerClass();
     IntList reservedIds = listReservedWorkers(workerClass);
-    reservedIds.removeIf(workerId -> reservationsByWorker.get(workerId).getRank() > job.rank);
+    if (job.isGang && proposed.getNowNanos() < workerClass.gangPauseEndNanos) {
+      return 0;
+    }
+    // A gang's plan replaces its own holds.
+    long lastRank = job.isGang ? job.rank - 1 : job.rank;
+    reservedIds.removeIf(workerId -> reservationsByWorker.get(workerId).getRank() > lastRank);
     int uncoveredCount =
-        job.getTaskCount() - holds.getAwaitedTaskCount(job.name) - listOwnWorkers(job).size();
+        job.getTaskCount()
+            - holds.getAwaitedTaskCount(job.name)
+            - holds.getReservedTaskCount(job.name);
     int unusedCount = getLimit(workerClass) - reservedIds.size();
     if (uncoveredCount > 0 && unusedCount <= 0) {
       contenders.add(job);
@@ -172,6 +184,7 @@ public final class StarvationGuard {
     }
     int allowedCount = countAllowedReservations(job);
     IntList displaceableIds = listReservedWorkers(workerClass);
+    displaceableIds.removeIf(id -> holds.isGang(reservationsByWorker.get(id)));
     displaceableIds.sort(
         Comparator.comparingLong(id -> reservationsByWorker.get((int) id).getRank()));
     int unusedCount = getLimit(workerClass) - displaceableIds.size();
@@ -188,10 +201,10 @@ public final class StarvationGuard {
     }
   }
 
-  private boolean mayReserve(WaitingJob job, int workerId) {
+  public boolean mayReserve(WaitingJob job, int workerId) {
     WorkerState worker = proposed.getState().findWorker(workerId);
     return worker != null
-        && !isPaused(workerId)
+        && (job.isGang || !isPaused(workerId))
         && job.acceptsWorker(proposed, worker)
         && job.request.mayUseWorker().test(workerId)
         && worker.worker().getHold().getAwaitedTaskCount() == 0
@@ -228,12 +241,45 @@ public final class StarvationGuard {
     }
   }
 
+  /**
+   * Returns whether the gang may keep its reservations, by the same periods. Progress on any of its
+   * workers counts. If it may not, its whole class is paused, and the gang itself for its whole wait longer, so
+   * that the next gang gets its turn.
+   */
+  public boolean renewGangReservations(WaitingJob gang, WorkerClass workerClass) {
+    IntList workerIds = listOwnWorkers(gang);
+    long nowNanos = proposed.getNowNanos();
+    long progressNanos =
+        workerIds.intStream()
+            .mapToLong(workerId -> historiesByWorker.get(workerId).progressNanos)
+            .max()
+            .orElse(nowNanos);
+    long idleNanos = nowNanos - progressNanos;
+    long waitedNanos = gang.getWaitedNanos(proposed) - idleNanos;
+    if (idleNanos >= MIN_PERIOD_NANOS
+        && (idleNanos >= waitedNanos
+            || workerIds.intStream()
+                .anyMatch(workerId ->
+                    progressNanos - waitedNanos + idleNanos
+                            >= historiesByWorker.get(workerId).turnoverNanos
+                        && needsServiceExit(gang, workerId)))) {
+      workerClass.gangPauseEndNanos = nowNanos + idleNanos;
+      gang.reservationAllowedAtNanos = nowNanos + idleNanos + gang.getWaitedNanos(proposed);
+      return false;
+    }
+    long earlierCount =
+        listReservedWorkers(workerClass).intStream()
+            .filter(workerId -> reservationsByWorker.get(workerId).getRank() < gang.rank)
+            .count();
+    return earlierCount < getLimit(workerClass);
+  }
+
   private boolean needsServiceExit(WaitingJob job, int workerId) {
     WorkerState worker = Objects.requireNonNull(proposed.getState().findWorker(workerId));
     proposed.addWork(worker.getSlotCount());
     return !Fit.coversDemand(
         ReservationSearch.computeAttainableCapacity(
             proposed.getState(), worker, Ranks.getPriority(job.rank), _ -> false),
-        job.demand);
+        job.demand.times(reservationsByWorker.get(workerId).getReservedTaskCount()));
   }
 }

@@ -98,7 +98,7 @@ public final class Searches {
     Evaluation.Builder evaluation =
         job.createEvaluation(proposed, faultyWorkers.getSuspectIds())
             .setBackground(background || job.isHuge())
-            .setAwaitedTaskCount(ledger.holds.getAwaitedTaskCount(job.name))
+            .setAwaitedTaskCount(ledger.countAwaitedTasks(job))
             .setReservationCount(ledger.starvation.countAllowedReservations(job));
     job.excludesClaimedWorkers = ledger.claimChecks.prepareSearch(job, evaluation);
     boolean hasConflicts = !job.conflictingWorkerIds.isEmpty();
@@ -135,7 +135,7 @@ public final class Searches {
     } else {
       setState(job, new Scheduled(proposed.getNowNanos() + next.delayNanos(), next.isPeriodic()));
     }
-    if (!job.awaitsSearch()) {
+    if (!job.awaitsSearch() && !job.isGang) {
       ledger.holds.requestChecks(job.name);
     }
   }
