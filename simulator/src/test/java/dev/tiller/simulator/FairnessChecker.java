@@ -1,5 +1,7 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.planner.HoldQueues;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Job;
@@ -123,12 +125,23 @@ final class FairnessChecker {
     WorkerState worker = state.findWorker(task.getWorkerId());
     blockedJobs.forEach((name, blocked) -> {
       JobState waiting = state.findVisibleJob(name);
-      if (waiting != null && goesBefore(waiting, placed) && fitsWorker(state, name, worker)) {
+      if (waiting != null && goesBefore(waiting, placed) && fitsWorker(state, name, worker)
+          && !haveOwnVictims(state, waiting, placed, worker)) {
         throw new Violation(
             "taskId=%d of job=%s overtakes job=%s on workerId=%d",
             task.getId(), placed.name(), name, worker.id());
       }
     });
+  }
+
+  /** A job that awaits victims on other workers leaves to a later job what that one has freed. */
+  private static boolean haveOwnVictims(
+      ClusterState state, JobState waiting, JobState placed, WorkerState worker) {
+    return HoldQueues.findPreemptionHold(worker, placed.name()) != null
+        && state.getWorkers().toList().stream()
+            .anyMatch(other ->
+                other.id() != worker.id()
+                    && HoldQueues.findPreemptionHold(other, waiting.name()) != null);
   }
 
   private static boolean goesBefore(JobState waiting, JobState placed) {
@@ -216,7 +229,29 @@ final class FairnessChecker {
         spec.getType() == JobType.SYSTEM
             ? job.slots().get(worker.id()) == null
             : IntStream.range(0, spec.getCount()).anyMatch(index -> job.slots().get(index) == null);
-    return hasEmptySlot && countFits(worker, job, Resources.getDefaultInstance()) > 0;
+    return hasEmptySlot
+        && countFits(worker, job, Resources.getDefaultInstance()) > 0
+        && Streams.stream(state.getJobs()).noneMatch(gang -> isNeededByGang(state, gang, worker, job));
+  }
+
+  /** Returns whether an earlier blocked gang fits, but not beside a task of {@code job} there. */
+  private static boolean isNeededByGang(
+      ClusterState state, JobState gang, WorkerState worker, JobState job) {
+    if (!gang.isVisible()
+        || !gang.getSpec().getGang()
+        || gang.record().getWaitingSinceUs() == 0
+        || !goesBefore(gang, job)) {
+      return false;
+    }
+    Resources none = Resources.getDefaultInstance();
+    int missingCount =
+        gang.getSpec().getCount()
+            - state.getWorkers().toList().stream()
+                .filter(other -> other.id() != worker.id() && isUsable(other, gang.name()))
+                .mapToInt(other -> countFits(other, gang, none))
+                .sum();
+    return countFits(worker, gang, none) >= missingCount
+        && countFits(worker, gang, job.getSpec().getTask().getResources()) < missingCount;
   }
 
   private static boolean isUsable(WorkerState worker, String jobName) {
