@@ -1,6 +1,5 @@
 package dev.tiller.simulator;
 
-import dev.tiller.core.planner.HoldQueues;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.model.Entry;
@@ -14,6 +13,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -125,7 +125,9 @@ final class FairnessChecker {
     WorkerState worker = state.findWorker(task.getWorkerId());
     blockedJobs.forEach((name, blocked) -> {
       JobState waiting = state.findVisibleJob(name);
-      if (waiting != null && goesBefore(waiting, placed) && fitsWorker(state, name, worker)
+      if (waiting != null
+          && goesBefore(waiting, placed)
+          && fitsWorker(state, name, worker)
           && !haveOwnVictims(state, waiting, placed, worker)) {
         throw new Violation(
             "taskId=%d of job=%s overtakes job=%s on workerId=%d",
@@ -231,7 +233,8 @@ final class FairnessChecker {
             : IntStream.range(0, spec.getCount()).anyMatch(index -> job.slots().get(index) == null);
     return hasEmptySlot
         && countFits(worker, job, Resources.getDefaultInstance()) > 0
-        && Streams.stream(state.getJobs()).noneMatch(gang -> isNeededByGang(state, gang, worker, job));
+        && Streams.stream(state.getJobs())
+            .noneMatch(gang -> isNeededByGang(state, gang, worker, job));
   }
 
   /** Returns whether an earlier blocked gang fits, but not beside a task of {@code job} there. */

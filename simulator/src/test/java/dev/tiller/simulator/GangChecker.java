@@ -1,14 +1,15 @@
 package dev.tiller.simulator;
 
-import dev.tiller.core.state.GangPeers;
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.JobState;
-import dev.tiller.core.model.JobWrite;
-import java.util.List;
-import dev.tiller.core.model.Slots;
 import com.google.common.base.Splitter;
-import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Variable;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.GangPeers;
+import dev.tiller.core.state.JobState;
+import dev.tiller.protocol.wire.TaskLaunch;
+import java.util.List;
+
 /** Checks that no gang is partial. */
 final class GangChecker {
   private GangChecker() {}

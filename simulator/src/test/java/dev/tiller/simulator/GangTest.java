@@ -1,16 +1,16 @@
 package dev.tiller.simulator;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.tiller.core.model.Constraint;
-import dev.tiller.core.model.JobSpec;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.tiller.core.model.Variable;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Variable;
 import dev.tiller.simulator.TaskChecker.Run;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 class GangTest extends DirectedTest {
   private static JobSpec.Builder createGang() {

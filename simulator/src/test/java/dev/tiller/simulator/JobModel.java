@@ -55,7 +55,9 @@ final class JobModel {
     }
 
     boolean forbidsTypeOf(JobSpec spec, Job record) {
-      return !stopped && record.getFinishedAtMs() == 0 && (spec.getType() != getSpec().getType() || spec.getGang() != getSpec().getGang());
+      return !stopped
+          && record.getFinishedAtMs() == 0
+          && (spec.getType() != getSpec().getType() || spec.getGang() != getSpec().getGang());
     }
 
     boolean isUnknownVersion(long number) {

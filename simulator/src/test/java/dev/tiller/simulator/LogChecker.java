@@ -1,7 +1,6 @@
 package dev.tiller.simulator;
 
 import dev.tiller.core.decision.EquivalentRevisions;
-import java.util.stream.IntStream;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
@@ -30,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Checks the decisions in each applied entry: losses, placements, reruns and launches. */
 final class LogChecker {

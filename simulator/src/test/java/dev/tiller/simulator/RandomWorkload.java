@@ -119,7 +119,8 @@ final class RandomWorkload {
       default ->
           job != null
                   && !job.record().getStopped()
-                  && (job.getSpec().getType() != lastSpecs.get(name).getType() || job.getSpec().getGang() != lastSpecs.get(name).getGang())
+                  && (job.getSpec().getType() != lastSpecs.get(name).getType()
+                      || job.getSpec().getGang() != lastSpecs.get(name).getGang())
               ? Jobs.stopJob(name, false)
               : Jobs.putJob(drawUpdate(name));
     };

@@ -1,17 +1,18 @@
 package dev.tiller.bench.check;
 
+import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.TaskRecord;
+import dev.tiller.bench.trace.TraceJob;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.StopReason;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import dev.tiller.bench.history.History;
-import dev.tiller.core.model.JobType;
 import java.util.List;
 import java.util.Map;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.bench.history.TaskRecord;
-import dev.tiller.bench.trace.TraceJob;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+
 /** Checks that the tasks of a gang start together and stop together, one attempt at a time. */
 final class GangCheck {
   private final History history;
@@ -30,7 +31,8 @@ final class GangCheck {
   }
 
   static boolean endsAttempt(TaskRecord task, TraceJob job) {
-    return !task.isRunning() && (job.type() != JobType.BATCH || task.reason != StopReason.COMPLETED);
+    return !task.isRunning()
+        && (job.type() != JobType.BATCH || task.reason != StopReason.COMPLETED);
   }
 
   void checkJob(MatchedJob job) {

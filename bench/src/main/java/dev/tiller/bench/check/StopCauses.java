@@ -1,6 +1,5 @@
 package dev.tiller.bench.check;
 
-import java.util.List;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -12,6 +11,7 @@ import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.StopReason;
+import java.util.List;
 
 /** Decides whether the faults of a trace explain a stopped task. */
 final class StopCauses {

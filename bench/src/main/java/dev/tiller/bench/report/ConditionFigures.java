@@ -1,12 +1,12 @@
 package dev.tiller.bench.report;
 
-import dev.tiller.bench.check.Expectation;
 import static dev.tiller.bench.report.Figures.putNumber;
 import static dev.tiller.bench.report.Figures.putSummary;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tiller.bench.check.BlockedSlots;
+import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.RequestRecord;

@@ -1,6 +1,5 @@
 package dev.tiller.bench.scenario;
 
-import dev.tiller.core.model.JobSpecs;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 import static java.util.stream.Collectors.joining;
@@ -11,6 +10,7 @@ import dev.tiller.bench.trace.TraceConstraint;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.bench.trace.TraceJobBuilder;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import java.util.List;
 import java.util.Map;
@@ -232,9 +232,9 @@ final class ConditionEvents {
   }
 
   /**
-   * Each waiting gang needs more than its rack has free. Of the three large ones, the first has more
-   * than half the memory of most workers in two zones, the second waits there until the first is
-   * stopped, and the third fits at once.
+   * Each waiting gang needs more than its rack has free. Of the three large ones, the first has
+   * more than half the memory of most workers in two zones, the second waits there until the first
+   * is stopped, and the third fits at once.
    */
   void addGangs() {
     int waitingCount = trace.scaleCount(2_000);
@@ -254,7 +254,11 @@ final class ConditionEvents {
     int memoryMb = trace.getSize().getWorkerMemoryMib() * 51 / 100;
     var zones = List.of(new TraceConstraint("${meta.zone}", "regexp", "^z[01]$"));
     trace.addFirstJob(
-        createGang("gang-0", 100, memoryMb).count(taskCount).constraints(zones).priority(95).build());
+        createGang("gang-0", 100, memoryMb)
+            .count(taskCount)
+            .constraints(zones)
+            .priority(95)
+            .build());
     submitJob(START_MS, createGang("gang-1", 100, memoryMb).count(taskCount).constraints(zones));
     trace.addEvent(new TraceEvent.Stop(2 * START_MS - 2_000, MEASURE, "gang-0", true));
     submitJob(3 * START_MS, createGang("gang-2", 1_000, 1_024).count(taskCount));

@@ -1,6 +1,5 @@
 package dev.tiller.bench.check;
 
-import static dev.tiller.bench.check.Violation.Kind.PARTIAL_GANG;
 import static dev.tiller.bench.check.Violation.Kind.ACK_WITHOUT_QUORUM;
 import static dev.tiller.bench.check.Violation.Kind.CAPACITY_EXCEEDED;
 import static dev.tiller.bench.check.Violation.Kind.COMPLETED_SLOT_RESTARTED;
@@ -8,6 +7,7 @@ import static dev.tiller.bench.check.Violation.Kind.CONSTRAINT_VIOLATED;
 import static dev.tiller.bench.check.Violation.Kind.DIGESTS_DIFFER;
 import static dev.tiller.bench.check.Violation.Kind.HEALTHY_TASK_STOPPED;
 import static dev.tiller.bench.check.Violation.Kind.NOT_RECOVERED;
+import static dev.tiller.bench.check.Violation.Kind.PARTIAL_GANG;
 import static dev.tiller.bench.check.Violation.Kind.READ_NOT_LINEARIZABLE;
 import static dev.tiller.bench.check.Violation.Kind.SLOT_OVERLAP;
 import static dev.tiller.bench.check.Violation.Kind.TASK_MISSING;

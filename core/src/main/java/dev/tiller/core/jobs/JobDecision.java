@@ -1,8 +1,8 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.jobs.JobTimers.Timer;
 import dev.tiller.core.jobs.counted.CountedDecider;
+import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.jobs.perworker.PerWorkerDecider;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;

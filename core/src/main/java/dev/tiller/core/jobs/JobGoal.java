@@ -1,8 +1,8 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.jobs.perworker.SystemVolumes;
 import dev.tiller.core.jobs.rollout.DesiredRevisions;
 import dev.tiller.core.jobs.versions.JobVersions;

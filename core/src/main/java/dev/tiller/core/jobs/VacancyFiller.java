@@ -1,11 +1,11 @@
 package dev.tiller.core.jobs;
 
-import dev.tiller.core.jobs.counted.GangDecider;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.counted.GangDecider;
 import dev.tiller.core.jobs.counted.SlotReservations;
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.model.JobVersion;

@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.state.WorkerUsage;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
@@ -9,6 +8,7 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;

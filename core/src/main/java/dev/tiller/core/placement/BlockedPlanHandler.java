@@ -1,6 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.placement.reservation.WaitingGangs;
 import com.google.common.base.CharMatcher;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
@@ -12,6 +11,7 @@ import dev.tiller.core.placement.preemption.Preemptions;
 import dev.tiller.core.placement.reservation.ClaimChecks;
 import dev.tiller.core.placement.reservation.Holds;
 import dev.tiller.core.placement.reservation.StarvationGuard;
+import dev.tiller.core.placement.reservation.WaitingGangs;
 import dev.tiller.core.placement.search.NextSearch;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
@@ -156,7 +156,11 @@ final class BlockedPlanHandler {
   }
 
   private NextSearch blockGang(
-      WaitingJob gang, WorkerClass workerClass, Plan plan, boolean hadConflicts, boolean wasBlocked) {
+      WaitingJob gang,
+      WorkerClass workerClass,
+      Plan plan,
+      boolean hadConflicts,
+      boolean wasBlocked) {
     NextSearch retry = gangs.findRetry(gang, plan.getSequence(), hadConflicts);
     if (retry != null) {
       return retry;
@@ -186,7 +190,8 @@ final class BlockedPlanHandler {
   }
 
   private String formatReason(WaitingJob job, Shortage shortage) {
-    if (holds.getAwaitedTaskCount(job.name) > 0 || (job.isGang && shortage.getPreemptionsCount() > 0 && gangHolds.hasHolds(job))) {
+    if (holds.getAwaitedTaskCount(job.name) > 0
+        || (job.isGang && shortage.getPreemptionsCount() > 0 && gangHolds.hasHolds(job))) {
       return "waiting for stopping or preempted tasks to exit";
     }
     return job.isSystemJob

@@ -1,20 +1,22 @@
 package dev.tiller.core.placement;
 
-import java.util.ArrayDeque;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.LinkedHashMap;
 import com.google.common.collect.LinkedHashMultiset;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import dev.tiller.core.model.Shortage;
 import dev.tiller.core.placement.preemption.Preemptions;
 import dev.tiller.core.placement.reservation.ReservationLedger;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
-import dev.tiller.core.model.Shortage;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Gives a blocked gang holds for all its tasks, or for none. Each plan replaces them as a whole, and
- * an earlier job ignores them, so two gangs never wait for each other. A step writes one worker.
+ * Gives a blocked gang holds for all its tasks, or for none. Each plan replaces them as a whole,
+ * and an earlier job ignores them, so two gangs never wait for each other. A step writes one
+ * worker.
  */
 final class GangHolds {
   record Step(WaitingJob gang, Runnable action) {}
@@ -23,7 +25,8 @@ final class GangHolds {
   private final Preemptions preemptions;
 
   /** A new leader lacks these. It finds the holds incomplete, and replaces them. */
-  private final SequencedMap<WaitingJob, ArrayDeque<Runnable>> actionsByGang = new LinkedHashMap<>();
+  private final SequencedMap<WaitingJob, ArrayDeque<Runnable>> actionsByGang =
+      new LinkedHashMap<>();
 
   GangHolds(ReservationLedger ledger, Preemptions preemptions) {
     this.ledger = ledger;

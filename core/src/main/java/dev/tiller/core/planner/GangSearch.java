@@ -1,18 +1,19 @@
 package dev.tiller.core.planner;
 
-import java.util.ArrayList;
-import dev.tiller.core.state.AssignedSlot;
-import java.util.Comparator;
 import com.google.common.collect.Comparators;
 import dev.tiller.core.model.Evaluation;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import java.util.List;
-import java.util.function.Predicate;
 import dev.tiller.core.model.Preemption;
 import dev.tiller.core.model.Shortage;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
 /** Finds victims or workers to reserve for all tasks of a gang that does not fit, or for none. */
 final class GangSearch {
   /** One more task on a worker. {@code shortfall} is 0 if it fits now. */

@@ -36,7 +36,8 @@ final class PlanSearch {
         survey = new WorkerSurvey(candidates);
       }
       if (candidates.getMissingTaskCount() > 0 && evaluation.getGang()) {
-        new GangSearch(candidates, survey).completeShortage(describeShortage(survey, 0), preemptibleCapacities);
+        new GangSearch(candidates, survey)
+            .completeShortage(describeShortage(survey, 0), preemptibleCapacities);
         return plan.setShortage(shortage);
       } else if (candidates.getMissingTaskCount() > 0) {
         // One faulty server can mark any worker as disconnected, so that status must not cause a

@@ -1,9 +1,9 @@
 package dev.tiller.core.planner;
 
-import dev.tiller.core.model.JobSpecs;
 import com.google.common.collect.ComparisonChain;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Hold;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Preemption;
 import dev.tiller.core.planner.PreemptibleCapacities.Estimate;
 import dev.tiller.core.planner.VictimSelector.Candidate;

@@ -1,15 +1,16 @@
 package dev.tiller.core.state;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.tiller.core.model.Slot;
-import java.util.StringJoiner;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
 /** Lists the addresses of the tasks that were placed together with one task of a gang. */
 public final class GangPeers {
   /** Has the workers' addresses. With a port's name as its suffix, it also has that port. */

@@ -1,23 +1,24 @@
 package dev.tiller.core.controller;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tiller.core.planner.Effort;
-import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobType;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tiller.core.model.Plan;
-import dev.tiller.core.planner.Planner;
-import java.util.Random;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Task;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tiller.core.state.WorkerState;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static dev.tiller.core.controller.GangTest.createGang;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.planner.Effort;
+import dev.tiller.core.planner.Planner;
+import dev.tiller.core.state.WorkerState;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gang gets workers for all its tasks or for none, in its turn. */
 class GangPlacementTest {
@@ -111,7 +112,13 @@ class GangPlacementTest {
 
   /** The cluster is full of small jobs. One ends each period, and their queue is never empty. */
   @ParameterizedTest
-  @CsvSource({"BATCH, 1, false", "BATCH, 1, true", "BATCH, 100, false", "SERVICE, 1, false", "SERVICE, 100, false"})
+  @CsvSource({
+    "BATCH, 1, false",
+    "BATCH, 1, true",
+    "BATCH, 100, false",
+    "SERVICE, 1, false",
+    "SERVICE, 100, false"
+  })
   void smallJobsDoNotStarveAGang(JobType type, int periodSeconds, boolean changesLeader) {
     fleet.addWorkers(4, 2000, "dc1");
     for (int index = 0; index < 8; index++) {

@@ -1,21 +1,22 @@
 package dev.tiller.core.controller;
 
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.Command;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tiller.core.state.GangPeers;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.state.GangPeers;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static dev.tiller.core.controller.ControllerFixture.createSpec;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The tasks of a gang start together and stop together. */
 class GangTest {

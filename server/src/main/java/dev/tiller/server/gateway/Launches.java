@@ -1,8 +1,5 @@
 package dev.tiller.server.gateway;
 
-import dev.tiller.core.state.GangPeers;
-import java.util.List;
-import dev.tiller.core.model.Variable;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tiller.core.model.JobSpec;
@@ -12,11 +9,14 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.GangPeers;
 import dev.tiller.core.state.JobState;
 import dev.tiller.protocol.wire.TaskLaunch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds what a worker needs to start a task. */

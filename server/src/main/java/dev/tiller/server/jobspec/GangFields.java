@@ -1,6 +1,5 @@
 package dev.tiller.server.jobspec;
 
-import dev.tiller.core.state.GangPeers;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.JobSpec;
@@ -9,6 +8,8 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.GangPeers;
+
 /** Validates {@code gang} against the fields that treat a job's tasks separately. */
 final class GangFields {
   private GangFields() {}

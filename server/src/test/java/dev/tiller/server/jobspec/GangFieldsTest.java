@@ -1,16 +1,17 @@
 package dev.tiller.server.jobspec;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tiller.client.json.InvalidFieldException;
-import dev.tiller.client.jobfile.JobFileEntry;
-import dev.tiller.client.jobfile.JobFileReader;
-import dev.tiller.core.model.JobSpec;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.client.jobfile.JobFileEntry;
+import dev.tiller.client.jobfile.JobFileReader;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.model.JobSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GangFieldsTest {
   private static JobSpec parseFields(String fields) {
@@ -42,7 +43,11 @@ class GangFieldsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"count: 1024", "count: 4, type: batch, parallelism: 4", "update: {max_parallel: 0}"})
+      strings = {
+        "count: 1024",
+        "count: 4, type: batch, parallelism: 4",
+        "update: {max_parallel: 0}"
+      })
   void gangSurvivesFormatting(String fields) {
     JobSpec spec = parseFields("gang: true, " + fields);
 

@@ -1,16 +1,17 @@
 package dev.tiller.core.jobs.counted;
 
-import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.decision.FailedAttempts;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobFacts;
 import dev.tiller.core.jobs.JobGoal;
-import dev.tiller.core.jobs.rollout.Rollouts;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.jobs.SlotDecisions;
 import dev.tiller.core.jobs.SlotFlag;
 import dev.tiller.core.jobs.SlotTable;
+import dev.tiller.core.jobs.rollout.AvailabilityBudget;
+import dev.tiller.core.jobs.rollout.Rollouts;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
+
 /**
  * Decides for a gang. An attempt begins when all slots get a task in one transaction. Once one of
  * them has ended without completing, or must stop, all stop. journal/gangs.md has the reasons.
@@ -94,7 +95,8 @@ public final class GangDecider {
       slots.stopTask(slot, StopReason.UPDATED);
     } else if (table.hasFlag(index, SlotFlag.RESTART_DUE)) {
       slots.stopTask(slot, StopReason.UNHEALTHY);
-    } else if (table.hasFlag(index, SlotFlag.DRAINING) || table.hasFlag(index, SlotFlag.MISPLACED)) {
+    } else if (table.hasFlag(index, SlotFlag.DRAINING)
+        || table.hasFlag(index, SlotFlag.MISPLACED)) {
       slots.evictTask(slot);
     } else {
       slots.stopTask(slot, StopReason.PEER_STOPPED);

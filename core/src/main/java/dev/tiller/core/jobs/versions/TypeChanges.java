@@ -36,8 +36,8 @@ public final class TypeChanges {
   }
 
   /**
-   * Returns whether {@code spec} begins a new run, because {@code job} has another type or {@code gang}, and has
-   * finished or has lost its current version.
+   * Returns whether {@code spec} begins a new run, because {@code job} has another type or {@code
+   * gang}, and has finished or has lost its current version.
    */
   static boolean beginsRun(JobState job, JobSpec spec) {
     return !isLive(job)

@@ -118,7 +118,9 @@ public final class Preemptions {
     return targets.values().stream().filter(target -> target.taskCount > 0).toList();
   }
 
-  /** Holds a worker of a gang and stops its victims, unless it has changed hands since its check. */
+  /**
+   * Holds a worker of a gang and stops its victims, unless it has changed hands since its check.
+   */
   public void preemptForGang(Target target) {
     if (findTarget(target.job, target.worker.id()) != null) {
       holdTarget(target, MAX_STOPS_PER_STEP);

@@ -1,6 +1,5 @@
 package dev.tiller.core.placement.reservation;
 
-import dev.tiller.core.state.JobState;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Hold;
@@ -14,6 +13,7 @@ import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.planner.LongStops;
 import dev.tiller.core.planner.Ranks;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;

@@ -243,14 +243,15 @@ public final class StarvationGuard {
 
   /**
    * Returns whether the gang may keep its reservations, by the same periods. Progress on any of its
-   * workers counts. If it may not, its whole class is paused, and the gang itself for its whole wait longer, so
-   * that the next gang gets its turn.
+   * workers counts. If it may not, its whole class is paused, and the gang itself for its whole
+   * wait longer, so that the next gang gets its turn.
    */
   public boolean renewGangReservations(WaitingJob gang, WorkerClass workerClass) {
     IntList workerIds = listOwnWorkers(gang);
     long nowNanos = proposed.getNowNanos();
     long progressNanos =
-        workerIds.intStream()
+        workerIds
+            .intStream()
             .mapToLong(workerId -> historiesByWorker.get(workerId).progressNanos)
             .max()
             .orElse(nowNanos);
@@ -258,7 +259,8 @@ public final class StarvationGuard {
     long waitedNanos = gang.getWaitedNanos(proposed) - idleNanos;
     if (idleNanos >= MIN_PERIOD_NANOS
         && (idleNanos >= waitedNanos
-            || workerIds.intStream()
+            || workerIds
+                .intStream()
                 .anyMatch(workerId ->
                     progressNanos - waitedNanos + idleNanos
                             >= historiesByWorker.get(workerId).turnoverNanos
@@ -268,7 +270,8 @@ public final class StarvationGuard {
       return false;
     }
     long earlierCount =
-        listReservedWorkers(workerClass).intStream()
+        listReservedWorkers(workerClass)
+            .intStream()
             .filter(workerId -> reservationsByWorker.get(workerId).getRank() < gang.rank)
             .count();
     return earlierCount < getLimit(workerClass);

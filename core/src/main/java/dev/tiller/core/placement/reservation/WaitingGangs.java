@@ -1,32 +1,36 @@
 package dev.tiller.core.placement.reservation;
 
+import com.google.common.primitives.Ints;
+import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.model.Resources;
+import dev.tiller.core.placement.FitTree;
+import dev.tiller.core.placement.WaitingJob;
+import dev.tiller.core.placement.WorkerClass;
+import dev.tiller.core.placement.search.NextSearch;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.HoldQueues;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import dev.tiller.core.planner.Fit;
-import dev.tiller.core.placement.FitTree;
 import java.util.HashMap;
-import dev.tiller.core.planner.HoldQueues;
-import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import dev.tiller.core.placement.search.NextSearch;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.model.Resources;
 import java.util.SequencedSet;
-import dev.tiller.core.placement.WaitingJob;
-import dev.tiller.core.placement.WorkerClass;
-import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.WorkerUsage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Wakes a blocked gang once the workers together have room for it. Gangs with equal tasks and
  * workers share one count of that room. A woken gang has a claim until its search has ended.
  */
 public final class WaitingGangs {
-  /** Each change of a worker visits every group. Those that rank last have only their periodic search. */
+  /**
+   * Each change of a worker visits every group. Those that rank last have only their periodic
+   * search.
+   */
   private static final int MAX_GROUP_COUNT = 128;
 
   private static final int GROUPS_PER_WORK_UNIT = 4;
@@ -35,7 +39,8 @@ public final class WaitingGangs {
   private static final long MAX_WAKE_UP_NANOS = 1_000_000_000;
 
   /** A group counts only unheld capacity, so a gang with holds is the {@code holder} of its own. */
-  private record GroupKey(WorkerClass workerClass, Resources resources, @Nullable WaitingJob holder) {}
+  private record GroupKey(
+      WorkerClass workerClass, Resources resources, @Nullable WaitingJob holder) {}
 
   private static final class Group {
     final GroupKey key;
@@ -110,9 +115,12 @@ public final class WaitingGangs {
   public void addGang(WaitingJob gang, WorkerClass workerClass, boolean hasHolds) {
     var key = new GroupKey(workerClass, gang.getResources(), hasHolds ? gang : null);
     Group group = groupsByKey.get(key);
-    // If the count has misled, only more room wakes the gang, or it would be searched for in a loop.
-    long minFitCount = group != null && gang.equals(group.wokenGang) ? group.fits.getTotalCount() + 1 : 0;
-    if (group == null && (hasHolds || groupsByKey.size() < MAX_GROUP_COUNT || evictGroupAfter(gang.rank))) {
+    // If the count has misled, only more room wakes the gang, or it would be searched for in a
+    // loop.
+    long minFitCount =
+        group != null && gang.equals(group.wokenGang) ? group.fits.getTotalCount() + 1 : 0;
+    if (group == null
+        && (hasHolds || groupsByKey.size() < MAX_GROUP_COUNT || evictGroupAfter(gang.rank))) {
       group = createGroup(key, gang);
     }
     if (group == null) {
