@@ -1,5 +1,7 @@
 package dev.tiller.cli.job;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 
@@ -77,11 +79,47 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
   /**
    * Leaves {@code job} unchanged, since YAML aliases share its nodes.
    *
-   * @throws InvalidFieldException for the first reference that has no usable value
+   * @throws InvalidFieldException for the first reference that has no usable value. The first
+   *     reference to each further missing variable is among its suppressed exceptions
    */
   @Override
   public JsonNode apply(JsonNode job) {
-    return replaceNode(job, "", Syntax.NONE);
+    try {
+      return replaceNode(job, "", Syntax.NONE);
+    } catch (InvalidFieldException failure) {
+      Map<String, String> pathsByName = new LinkedHashMap<>();
+      findMissingVariables(job, "", pathsByName);
+      pathsByName.forEach(
+          (name, path) -> {
+            InvalidFieldException missing = createMissingError(name, path);
+            if (!Objects.equals(missing.getMessage(), failure.getMessage())) {
+              failure.addSuppressed(missing);
+            }
+          });
+      throw failure;
+    }
+  }
+
+  private void findMissingVariables(JsonNode node, String path, Map<String, String> pathsByName) {
+    if (node.isString()) {
+      REFERENCE
+          .matcher(node.asString())
+          .results()
+          .filter(reference -> reference.group(1).isEmpty() && reference.group(2) != null)
+          .filter(reference -> !values.containsKey(reference.group(2)))
+          .forEach(reference -> pathsByName.putIfAbsent(reference.group(2), path));
+    } else if (node.isArray()) {
+      for (int index = 0; index < node.size(); index++) {
+        findMissingVariables(node.get(index), appendIndex(path, index), pathsByName);
+      }
+    } else {
+      node.forEachEntry((name, child) -> findMissingVariables(child, appendField(path, name), pathsByName));
+    }
+  }
+
+  private static InvalidFieldException createMissingError(String name, String path) {
+    return new InvalidFieldException(
+        path, "variable %s has no value; set it with --var or --var-file".formatted(name));
   }
 
   private static boolean hasReference(JsonNode node) {
@@ -119,7 +157,9 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
 
   /** A variable of the task may have the name of one of these fields. */
   private static Syntax getSyntax(String parentPath, String name, JsonNode value) {
-    if (COMMAND_FIELDS.contains(name) && value.isArray()) {
+    // A worker expands ${NAME} in the values of env as it does in arguments.
+    if ((COMMAND_FIELDS.contains(name) && value.isArray())
+        || (value.isString() && (parentPath.equals("env") || parentPath.endsWith("].env")))) {
       return Syntax.ARGUMENT;
     }
     return name.equals("template") && parentPath.startsWith("files[")
@@ -153,8 +193,7 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
     }
     String value = values.get(name);
     if (value == null) {
-      throw new InvalidFieldException(
-          path, "variable %s has no value; set it with --var or --var-file".formatted(name));
+      throw createMissingError(name, path);
     } else if (syntax == Syntax.NONE || INERT_VALUE.matcher(value).matches()) {
       return value;
     } else if (syntax == Syntax.ARGUMENT) {

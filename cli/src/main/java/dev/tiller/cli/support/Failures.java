@@ -29,8 +29,11 @@ public final class Failures {
         yield getExitCode(request);
       }
       case IOException file -> printError(describeFileFailure(file));
+      case JobFileException _ -> {
+        String.valueOf(failure.getMessage()).lines().forEach(Failures::printError);
+        yield ExitCodes.FAILURE;
+      }
       case CommandException _,
-          JobFileException _,
           InvalidFieldException _,
           TimeoutException _,
           IllegalArgumentException _ ->

@@ -56,6 +56,26 @@ class JobVariablesTest {
         .hasMessageStartingWith("job.yaml:2: image: expected $(var.NAME)");
   }
 
+  @Test
+  void everyMissingVariableOfEveryJobIsReportedOnce() {
+    String text =
+        """
+        name: a
+        command: [run, "$(var.w) $(var.x)", $(var.w), $$(var.escaped), $(var.v)]
+        env: {A: $(var.y)}
+        ---
+        name: $(var.z)
+        """;
+    assertThatThrownBy(() -> parseJob(text, "1"))
+        .hasMessage(
+            """
+            job.yaml:2: command[1]: variable w has no value; set it with --var or --var-file
+            job.yaml:2: command[1]: variable x has no value; set it with --var or --var-file
+            job.yaml:3: env.A: variable y has no value; set it with --var or --var-file
+            job.yaml:5: name: variable z has no value; set it with --var or --var-file\
+            """);
+  }
+
   private static JobDefinition parseJob(String text, String value) {
     return JobFileReader.parseJobs(
             text.getBytes(UTF_8), "job.yaml", new JobVariables(Map.of("v", value)))

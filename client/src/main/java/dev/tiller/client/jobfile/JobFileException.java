@@ -1,5 +1,7 @@
 package dev.tiller.client.jobfile;
 
+import java.util.List;
+import java.util.stream.Collectors;
 import dev.tiller.client.json.InvalidFieldException;
 
 /** A job file cannot be read. The message is "SOURCE:LINE: REASON". */
@@ -11,5 +13,10 @@ public final class JobFileException extends RuntimeException {
             + (line > 0 ? ":" + line : "")
             + ": "
             + InvalidFieldException.escapeInvisible(reason));
+  }
+
+  /** The message has a line for each of {@code failures}. */
+  JobFileException(List<JobFileException> failures) {
+    super(failures.stream().map(Throwable::getMessage).collect(Collectors.joining("\n")));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.client.jobfile;
 
+import org.apache.commons.lang3.ArrayUtils;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.ApiJson;
@@ -38,6 +39,8 @@ public final class JobFileReader {
 
   private static final ObjectReader DEFINITION_READER =
       ApiJson.createStrictReader(JobDefinition.class);
+
+  private static final int MAX_FAILURE_COUNT = 20;
 
   private JobFileReader() {}
 
@@ -86,8 +89,7 @@ public final class JobFileReader {
       throw new JobFileException(sourceName, 0, "the file defines no job");
     }
     Map<String, JobFileEntry> entries = new LinkedHashMap<>();
-    for (SourceDocument document : documents) {
-      JobFileEntry entry = bindJob(document, sourceName, preprocessor);
+    for (JobFileEntry entry : bindJobs(documents, sourceName, preprocessor)) {
       JobFileEntry earlier = entries.putIfAbsent(entry.formatQualifiedName(), entry);
       if (earlier != null) {
         throw new JobFileException(
@@ -158,6 +160,24 @@ public final class JobFileReader {
     }
   }
 
+  /** Reports the problems of several documents at once. */
+  private static List<JobFileEntry> bindJobs(
+      List<SourceDocument> documents, String sourceName, UnaryOperator<JsonNode> preprocessor) {
+    List<JobFileEntry> entries = new ArrayList<>(documents.size());
+    List<JobFileException> failures = new ArrayList<>();
+    for (int index = 0; index < documents.size() && failures.size() < MAX_FAILURE_COUNT; index++) {
+      try {
+        entries.add(bindJob(documents.get(index), sourceName, preprocessor));
+      } catch (JobFileException failure) {
+        failures.add(failure);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new JobFileException(failures);
+    }
+    return entries;
+  }
+
   private static JobFileEntry bindJob(
       SourceDocument document, String sourceName, UnaryOperator<JsonNode> preprocessor) {
     InvalidFieldException invalid;
@@ -176,7 +196,13 @@ public final class JobFileReader {
     } catch (InvalidFieldException failure) {
       invalid = failure;
     }
-    int line = JobFileEntry.findLine(document.fieldLines(), invalid.getField());
-    throw new JobFileException(sourceName, line, String.valueOf(invalid.getMessage()));
+    List<JobFileException> failures = new ArrayList<>();
+    for (Throwable cause : ArrayUtils.addFirst(invalid.getSuppressed(), invalid)) {
+      if (cause instanceof InvalidFieldException field) {
+        int line = JobFileEntry.findLine(document.fieldLines(), field.getField());
+        failures.add(new JobFileException(sourceName, line, String.valueOf(field.getMessage())));
+      }
+    }
+    throw new JobFileException(failures);
   }
 }
