@@ -57,6 +57,7 @@ public final class CapacityPreview {
     preview.removeQuotas();
     List<String> earlyPruneNamespaces = check.parameters().getEarlyPruneNamespacesList();
     List<String> jobNames = new ArrayList<>();
+    List<String> portHolderNames = new ArrayList<>();
     for (ReleaseChange change : check.changes()) {
       if (change.hasInput()) {
         preview.putJob(change);
@@ -65,11 +66,17 @@ public final class CapacityPreview {
         // Any other pruned job keeps its tasks until those of the release have started.
         preview.decideCommand(
             Command.newBuilder().setStopJob(StopJob.newBuilder().setName(change.getJobName())));
+      } else if (!Releases.listStaticPorts(state.findJob(change.getJobName())).isEmpty()) {
+        portHolderNames.add(change.getJobName());
       }
     }
     ClusterState checked = state;
     for (int round = 0; round < MAX_ROUND_COUNT && !jobNames.isEmpty(); round++) {
       preview.scheduleJobs();
+      if (!portHolderNames.isEmpty()) {
+        jobNames.forEach(name -> preview.prunePortHolder(name, portHolderNames));
+        preview.scheduleJobs();
+      }
       ClusterState scheduled = preview.proposed.getState();
       if (!preview.endStoppingTasks(checked)) {
         break;
@@ -88,6 +95,22 @@ public final class CapacityPreview {
       }
     }
     return reasons;
+  }
+
+  /** Stops the first of {@code holderNames} that keeps the job {@code name} from a static port. */
+  private void prunePortHolder(String name, List<String> holderNames) {
+    ClusterState state = proposed.getState();
+    JobState job = state.findJob(name);
+    if (job != null && Releases.mayAwaitStaticPort(job)) {
+      checkCancellation.run();
+      holderNames.stream()
+          .map(state::findVisibleJob)
+          .filter(holder -> holder != null && Releases.holdsStaticPort(state, holder, job))
+          .findFirst()
+          .ifPresent(
+              holder ->
+                  decideCommand(Command.newBuilder().setStopJob(StopJob.newBuilder().setName(holder.name()))));
+    }
   }
 
   private void removeQuotas() {

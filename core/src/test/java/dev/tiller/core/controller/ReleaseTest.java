@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import java.util.Set;
 import static dev.tiller.core.controller.ReleaseFixture.NAME;
 import static dev.tiller.core.controller.ReleaseFixture.createService;
 import static dev.tiller.core.controller.ReleaseFixture.createServices;
@@ -304,37 +305,55 @@ class ReleaseTest {
             "the cpu quota of namespace=default is 1000m; together, the changes would raise the usage from 0m to 1100m");
   }
 
-  @Test
-  @ExpectedToFail("N1045: the new job waits for the port, and the prune for the new job")
-  void renamedJobTakesOverItsStaticPort() {
-    startRenameOfJobWithStaticPort();
+  /** N1045. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void renamedJobTakesOverItsStaticPort(int maxParallelJobs) {
+    releases.maxParallelJobs = maxParallelJobs;
+    JobSpec.Builder spec = runJobWithStaticPort(4).setName("new");
 
-    assertThat(releases.getCommands()).isEqualTo(Map.of("old", "stopped", "new", "v1"));
+    assertThat(listBlockedJobs(spec)).isEmpty();
+    assertThat(releases.runApply(List.of(spec), "a-other", "old")).isEqualTo(Status.SUCCEEDED);
+    assertThat(releases.getCommands())
+        .isEqualTo(Map.of("a-other", "stopped", "old", "stopped", "new", "v1"));
     assertThat(fixture.getTasks("new")).hasSize(4);
-    assertThat(releases.getRelease().getStatus()).isEqualTo(Status.SUCCEEDED);
+
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+    assertThat(fixture.getTasks("old")).hasSize(4);
   }
 
   @Test
-  void blockedReleaseSucceedsOnceThePrunedHolderOfItsStaticPortIsStopped() {
-    startRenameOfJobWithStaticPort();
-    assertThat(fixture.getTasks("new")).isEmpty();
+  void holderOfAStaticPortKeepsRunningIfItsSuccessorWouldNotFitAnyway() {
+    JobSpec.Builder spec = runJobWithStaticPort(4).setName("new");
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(200_000);
 
-    fixture.stopJob("old", /* purge= */ false);
-
-    assertThat(releases.runUntilSettled()).isEqualTo(Status.SUCCEEDED);
-    assertThat(fixture.getTasks("new")).hasSize(4);
+    assertThat(listBlockedJobs(spec)).containsExactly("new");
+    assertThat(releases.runApply(List.of(spec), "old")).isEqualTo(Status.BLOCKED);
+    assertThat(releases.getCommands()).containsEntry("old", "v1");
   }
 
-  /** Renames a job that holds port 80 on each of the four workers, and lets a minute pass. */
-  private void startRenameOfJobWithStaticPort() {
-    JobSpec.Builder spec = createService("old", "v1").setCount(4);
+  @Test
+  void holderOfAStaticPortKeepsRunningIfItsSuccessorFitsBesideIt() {
+    JobSpec.Builder spec = runJobWithStaticPort(2).setName("new");
+    spec.getTaskBuilder().setCommand(0, "bad");
+
+    assertThat(releases.runApply(List.of(spec), "old")).isEqualTo(Status.HALTED);
+    assertThat(releases.getCommands()).containsEntry("old", "v1");
+  }
+
+  /** Applies the jobs "a-other" and "old", which holds port 80 on {@code count} of four workers. */
+  private JobSpec.Builder runJobWithStaticPort(int count) {
+    JobSpec.Builder spec = createService("old", "v1").setCount(count);
     spec.getTaskBuilder().getResourcesBuilder().addPortNames("http").addStaticPorts(80);
     spec.getUpdateBuilder().setProgressDeadlineMs(600_000);
-    assertThat(releases.runApply(List.of(spec))).isEqualTo(Status.SUCCEEDED);
-    releases.startApply(List.of(spec.setName("new")), "old");
-    for (int round = 0; round < 240; round++) {
-      releases.runRound();
-    }
+    assertThat(releases.runApply(List.of(spec, createService("a-other", "v1"))))
+        .isEqualTo(Status.SUCCEEDED);
+    return spec;
+  }
+
+  private Set<String> listBlockedJobs(JobSpec.Builder successor) {
+    ReleaseCheck check = releases.checkUpload(List.of(successor), "old");
+    return CapacityPreview.findBlockedJobs(fixture.getState(), check, 0, () -> {}).keySet();
   }
 
   @Test

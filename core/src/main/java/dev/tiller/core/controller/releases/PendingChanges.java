@@ -1,5 +1,8 @@
 package dev.tiller.core.controller.releases;
 
+import dev.tiller.core.decision.ProposedState;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.ReleaseChange;
@@ -28,6 +31,8 @@ final class PendingChanges {
     SHRINK,
     CREATE,
     UPDATE,
+    /** A late prune whose job has a static port that a submitted change waits for. */
+    PORT_PRUNE,
     /** Waits until every other change has succeeded. */
     LATE_PRUNE
   }
@@ -38,13 +43,45 @@ final class PendingChanges {
       new TreeSet<>(
           Comparator.comparing(Entry::phase).thenComparing(entry -> entry.change.getJobName()));
   private final Map<String, Entry> entriesByName = new HashMap<>();
-  // Entries that have left the two collections above. Each depends on the one before it.
+  private final ListMultimap<Integer, String> prunedNamesByPort = ArrayListMultimap.create();
+  // Entries that have left the first two collections. Each depends on the one before it.
   private final ArrayDeque<Entry> stack = new ArrayDeque<>();
 
   void addChange(ClusterState state, ReleaseChange change, ReleaseParameters parameters) {
     var entry = new Entry(selectPhase(state, change, parameters), change);
     entries.add(entry);
     entriesByName.put(change.getJobName(), entry);
+    if (entry.phase() == Phase.LATE_PRUNE) {
+      Releases.listStaticPorts(state.findJob(change.getJobName()))
+          .forEach(port -> prunedNamesByPort.put(port, change.getJobName()));
+    }
+  }
+
+  /** Makes a prune the next change, if its job keeps {@code blocked} from a static port. */
+  void advancePortHolder(ProposedState proposed, JobState blocked) {
+    ClusterState state = proposed.getState();
+    for (int port : Releases.listStaticPorts(blocked)) {
+      for (String name : prunedNamesByPort.get(port)) {
+        JobState holder = state.findVisibleJob(name);
+        proposed.addWork(holder == null ? 1 : holder.slots().size());
+        if (holder == null || !Releases.holdsStaticPort(state, holder, blocked)) {
+          continue;
+        }
+        // A late prune enters the stack only once no other change is pending.
+        if (!stack.isEmpty() && isNextLatePrune()) {
+          Entry waiting = stack.pop();
+          entries.add(waiting);
+          entriesByName.put(waiting.change().getJobName(), waiting);
+        }
+        Entry entry = entriesByName.remove(name);
+        if (entry != null) {
+          entries.remove(entry);
+          stack.push(new Entry(Phase.PORT_PRUNE, entry.change()));
+        }
+        // While this holder's tasks stop, no further one is pruned.
+        return;
+      }
+    }
   }
 
   private static Phase selectPhase(
@@ -99,6 +136,11 @@ final class PendingChanges {
   /** Returns whether the result of {@link #findNext} waits for the changes that are no prunes. */
   boolean isNextLatePrune() {
     return stack.element().phase() == Phase.LATE_PRUNE;
+  }
+
+  /** Returns whether a submitted change waits for the result of {@link #findNext}. */
+  boolean isNextPortPrune() {
+    return stack.element().phase() == Phase.PORT_PRUNE;
   }
 
   /** Removes the result of {@link #findNext}. */

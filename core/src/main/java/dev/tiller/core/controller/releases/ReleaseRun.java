@@ -112,7 +112,13 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
         submitter.promoteJob(edit.getRelease(), change.getJobName());
       }
       proposed.addWork(Work.SLOT_CLASSIFICATION);
-      recordProgress(edit, change, evaluateChange(change));
+      ChangeProgress progress = evaluateChange(change);
+      recordProgress(edit, change, progress);
+      JobState blocked =
+          progress.status() == Status.BLOCKED ? proposed.getState().findJob(change.getJobName()) : null;
+      if (blocked != null && Releases.mayAwaitStaticPort(blocked)) {
+        pending.advancePortHolder(proposed, blocked);
+      }
     }
   }
 
@@ -144,7 +150,7 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
         continue;
       }
       boolean isLimited = isLimited(edit.getRelease(), change);
-      if ((isLimited && !isBelowLimit(edit))
+      if ((isLimited && !isBelowLimit(edit) && !pending.isNextPortPrune())
           || (pending.isNextLatePrune() && active.size() > activePruneCount)) {
         return false;
       }

@@ -1,5 +1,11 @@
 package dev.tiller.core.controller.releases;
 
+import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import dev.tiller.core.jobs.JobEdit;
+import dev.tiller.core.planner.Fit;
+import java.util.Collections;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.Job;
@@ -110,6 +116,44 @@ public final class Releases {
     long slotCount = countSlots(state, job.getSpec());
     return input.getCpuMillis() < slotCount * resources.getCpuMillis()
         || input.getMemoryMib() < slotCount * resources.getMemoryMib();
+  }
+
+  /** Returns whether {@code job} waits for workers, and has a static port. */
+  public static boolean mayAwaitStaticPort(@Nullable JobState job) {
+    return job != null
+        && job.record().getWaitingSinceUs() != 0
+        && !listStaticPorts(job).isEmpty();
+  }
+
+  /** Returns those of the job's current version, and none if it is not visible. */
+  public static List<Integer> listStaticPorts(@Nullable JobState job) {
+    List<Integer> ports =
+        job != null && job.isVisible()
+            ? job.getSpec().getTask().getResources().getStaticPortsList()
+            : List.of();
+    return ports.isEmpty() ? ports : ports.stream().filter(port -> port != 0).toList();
+  }
+
+  /**
+   * Returns whether a task of {@code holder} has a static port that {@code blocked} needs, on a
+   * worker that could otherwise run it. Only then does a prune precede the success of the other
+   * changes. It checks the first slots of {@code holder}.
+   */
+  public static boolean holdsStaticPort(ClusterState state, JobState holder, JobState blocked) {
+    List<Integer> ports = listStaticPorts(blocked);
+    JobSpec spec = blocked.getSpec();
+    return holder.slots().toList().stream().limit(JobEdit.MAX_SLOT_COUNT)
+        .filter(slot -> !Collections.disjoint(slot.getTask().getPortsList(), ports))
+        .anyMatch(
+            slot -> {
+              WorkerState worker = state.findWorker(slot.getTask().getWorkerId());
+              return worker != null
+                  && Fit.isPlaceable(worker)
+                  && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
+                  && Fit.hasCapacity(worker, spec.getTask().getResources(), slot)
+                  && ports.stream()
+                      .allMatch(port -> !worker.usesPort(port) || slot.getTask().getPortsList().contains(port));
+            });
   }
 
   /** Returns the slots for which a quota charges {@code spec}. */
