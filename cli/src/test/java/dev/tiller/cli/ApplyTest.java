@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,8 @@ class ApplyTest {
     assertThat(cli.runSuccessfully("apply", FREIGHT, "--var=algorithm=fastest"))
         .contains("apply 2 awaits promotion", "tiller release promote freight");
     assertThat(cli.runSuccessfully("release", "promote", "freight")).contains("apply 2 succeeded");
+    assertThat(cli.runCommand("release", "revert", "freight", "--dry-run").stdout())
+        .startsWith("update route-planner\n  ~ env.ALGORITHM: fastest -> shortest\n");
     assertThat(cli.runSuccessfully("release", "revert", "freight")).contains("revert 3 succeeded");
     assertThat(readVariable("route-planner", "ALGORITHM")).isEqualTo("shortest");
     assertThat(cli.runSuccessfully("audit"))
@@ -91,6 +94,37 @@ class ApplyTest {
     assertThat(cli.readJson("job", "status", "h3").at("/summary/status").asString())
         .isEqualTo("stopped");
     assertThat(cli.runSuccessfully("volume", "list")).contains("h3");
+  }
+
+  @Test
+  void repeatWithAnIdempotencyKeyDoesNotUndoALaterApply() throws Exception {
+    Path jobs = writeServices("keyed", "k1");
+    cli.runSuccessfully("apply", jobs, "--var=version=1", "--idempotency-key=run-1");
+    cli.runSuccessfully("apply", jobs, "--var=version=2", "--idempotency-key=run-2");
+
+    assertThat(cli.runCommand("apply", jobs, "--var=version=1", "--idempotency-key=run-1").stdout())
+        .contains("number 1 was superseded by apply 2");
+    assertRefused(
+        "was used for another request",
+        "apply",
+        jobs,
+        "--var=version=3",
+        "--idempotency-key=run-1");
+    assertThat(readVariable("k1", "VERSION")).isEqualTo("2");
+  }
+
+  @Test
+  void problemOfALaterPartNamesItsOwnFileAndChangesNothing() throws Exception {
+    Path jobs =
+        writeServices(
+            "parts",
+            IntStream.range(0, 1_100).mapToObj(index -> "p" + index).toArray(String[]::new));
+    Files.writeString(jobs.resolve("p777.yaml"), "name: p777\ncommand: [run]\ncount: -1\n");
+
+    assertRefused("p777.yaml:3: job p777: count: must be from 0", "apply", jobs, "--var=version=1");
+    Files.writeString(jobs.resolve("p777.yaml"), "name: [");
+    assertRefused("p777.yaml:1: ", "apply", jobs, "--var=version=1");
+    assertThat(cli.runSuccessfully("release", "list")).doesNotContain("parts");
   }
 
   @Test

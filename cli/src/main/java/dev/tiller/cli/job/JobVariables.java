@@ -1,7 +1,5 @@
 package dev.tiller.cli.job;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 
@@ -11,8 +9,10 @@ import dev.tiller.worker.supervisor.process.ShellScripts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -89,13 +89,12 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
     } catch (InvalidFieldException failure) {
       Map<String, String> pathsByName = new LinkedHashMap<>();
       findMissingVariables(job, "", pathsByName);
-      pathsByName.forEach(
-          (name, path) -> {
-            InvalidFieldException missing = createMissingError(name, path);
-            if (!Objects.equals(missing.getMessage(), failure.getMessage())) {
-              failure.addSuppressed(missing);
-            }
-          });
+      pathsByName.forEach((name, path) -> {
+        InvalidFieldException missing = createMissingError(name, path);
+        if (!Objects.equals(missing.getMessage(), failure.getMessage())) {
+          failure.addSuppressed(missing);
+        }
+      });
       throw failure;
     }
   }
@@ -113,7 +112,8 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
         findMissingVariables(node.get(index), appendIndex(path, index), pathsByName);
       }
     } else {
-      node.forEachEntry((name, child) -> findMissingVariables(child, appendField(path, name), pathsByName));
+      node.forEachEntry(
+          (name, child) -> findMissingVariables(child, appendField(path, name), pathsByName));
     }
   }
 

@@ -8,7 +8,6 @@ import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Output;
-import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ReleaseApi;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.ApplyRequest;
@@ -80,50 +79,60 @@ public final class ApplyCommand implements Callable<Integer> {
         CompletableFuture.supplyAsync(() -> readRelease(name), Thread.ofPlatform().daemon()::start);
     List<Path> files = JobDirectory.listJobFiles(directory, variables.getFiles());
     RemoteRelease remote = firstRead.join();
-    // The files are read and checked before any wait, after which other jobs may differ.
-    Map<String, LocalJob> jobs =
-        reader.readJobs(files, mustWait(remote) ? Fingerprints.NONE : remote.fingerprints);
-    var watcher = new ReleaseWatcher(client, output, name);
-    while (mustWait(remote)) {
-      watcher.waitForEarlierApply(Objects.requireNonNull(remote.summary));
-      remote = readRelease(name);
-    }
-    List<LocalJob> changed = selectChanged(jobs, remote.fingerprints);
-    List<OwnedJob> pruned = selectPruned(name, jobs, remote);
-    ReleaseSummary summary = remote.summary;
-    if (changed.isEmpty()
-        && pruned.isEmpty()
-        && summary != null
-        && summary.status() == ReleaseStatus.SUCCEEDED) {
-      var counts = new ReleaseCounts(0, 0, 0, remote.jobs.size());
-      output.printMessage(
-          roll.isDryRun ? new ReleasePlan(counts, List.of(), List.of(), List.of()) : summary,
-          ReleaseViews.describeCounts(name, counts));
-      return ExitCodes.SUCCESS;
-    }
     var options = new Upload.Options(takesOwnership, digests.keepsDigests, roll.isDryRun);
     try (var upload = new Upload(client, name, options)) {
+      // The files are read and checked before any wait, after which other jobs may differ.
+      boolean waits = mustWait(remote);
+      Map<String, LocalJob> jobs =
+          waits
+              ? reader.readJobs(files, Fingerprints.NONE, _ -> {})
+              : reader.readJobs(files, remote.fingerprints, upload::addJob);
+      var watcher = new ReleaseWatcher(client, output, name);
+      while (mustWait(remote)) {
+        watcher.waitForEarlierApply(Objects.requireNonNull(remote.summary));
+        remote = readRelease(name);
+      }
+      List<LocalJob> changed = selectChanged(jobs, remote.fingerprints);
+      List<OwnedJob> pruned = selectPruned(name, jobs, remote);
+      ReleaseSummary summary = remote.summary;
+      if (changed.isEmpty()
+          && pruned.isEmpty()
+          && summary != null
+          && summary.status() == ReleaseStatus.SUCCEEDED) {
+        var counts = new ReleaseCounts(0, 0, 0, remote.jobs.size());
+        output.printMessage(
+            roll.isDryRun
+                ? new ReleasePlan(counts, List.of(), List.of(), List.of(), Map.of())
+                : summary,
+            ReleaseViews.describeCounts(name, counts));
+        return ExitCodes.SUCCESS;
+      }
+      if (waits) {
+        changed.forEach(upload::addJob);
+      }
       Map<String, List<FieldChange>> diffs =
-          reportChecks(reader, changed, pruned, upload.sendChanges(changed, pruned));
+          reportChecks(reader, changed, pruned, upload.finishUpload(changed, pruned));
       var request =
           new ApplyRequest(
               upload.getId(),
               changed.size() + pruned.size(),
               summary == null ? 0 : summary.generation(),
-              roll.maxParallelJobs);
+              roll.maxParallelJobs,
+              "%x %b %b".formatted(reader.getContentHash(), prunes, takesOwnership));
       if (roll.isDryRun) {
         return ReleaseViews.printPlan(
-            output, name, send(ReleaseApi.planApply(name, request)), diffs);
+            output,
+            name,
+            client.getClient().execute(ReleaseApi.planApply(name, request)).withDiffs(diffs));
       }
-      ReleaseStart start = send(ReleaseApi.applyRelease(name, request));
+      ReleaseStart start = client.execute(ReleaseApi.applyRelease(name, request));
+      if (client.idempotency.isExplicit()) {
+        // The result may be that of an earlier run, which had another upload.
+        upload.close();
+      }
       upload.markApplied();
       return watcher.followStart(start, roll.detaches);
     }
-  }
-
-  /** Each run has its own upload, so it takes no key from --idempotency-key, and needs none. */
-  private <T> T send(ApiRequest<T> request) {
-    return client.getClient().execute(request);
   }
 
   private String getReleaseName() {

@@ -1,5 +1,6 @@
 package dev.tiller.cli.release;
 
+import com.google.common.hash.Hashing;
 import dev.tiller.cli.job.JobVariables;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
@@ -28,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,6 +53,7 @@ final class JobDirectory {
   private final String defaultNamespace;
   private final @Nullable String requiredNamespace;
   private final String hashedOptions;
+  private final LongAdder contentHash = new LongAdder();
 
   JobDirectory(JobVariables variables, ClientOptions client) {
     this.variables = variables;
@@ -64,14 +68,24 @@ final class JobDirectory {
                 requiredNamespace);
   }
 
-  /** Returns the jobs by name. Reports the invalid files, and then throws if there is one. */
-  Map<String, LocalJob> readJobs(List<Path> files, Fingerprints stored) {
+  /**
+   * Returns the jobs by name. Reports the invalid files, and then throws if there is one. Meanwhile
+   * {@code onChanged} gets each job that differs from {@code stored}, on any thread.
+   */
+  Map<String, LocalJob> readJobs(
+      List<Path> files, Fingerprints stored, Consumer<LocalJob> onChanged) {
     Map<Path, String> problemsByFile = new ConcurrentSkipListMap<>();
     List<LocalJob> jobs =
         files.parallelStream()
-            .flatMap(file -> readFile(file, stored, problemsByFile).stream())
+            .flatMap(file -> {
+              List<LocalJob> fileJobs = readFile(file, stored, problemsByFile);
+              if (problemsByFile.isEmpty()) {
+                fileJobs.stream().filter(job -> job.upload() != null).forEach(onChanged);
+              }
+              return fileJobs.stream();
+            })
             .toList();
-    List<String> problems = new ArrayList<>(problemsByFile.values());
+    List<String> problems = problemsByFile.values().stream().flatMap(String::lines).toList();
     Map<String, LocalJob> jobsByName = LinkedHashMap.newLinkedHashMap(jobs.size());
     List<Supplier<String>> duplicates = new ArrayList<>();
     for (LocalJob job : jobs) {
@@ -160,6 +174,7 @@ final class JobDirectory {
   private List<LocalJob> parseFile(Path file, byte[] content, Fingerprints stored) {
     JobVariables named = variables.selectNamedIn(content);
     String fileHash = Fingerprints.hashFile(content, hashedOptions + named.encodeValues());
+    addToContentHash(fileHash);
     List<String> unchangedNames = stored.findUnchangedJobs(fileHash);
     if (!unchangedNames.isEmpty()) {
       return unchangedNames.stream().map(name -> new LocalJob(name, file, null, 0)).toList();
@@ -171,6 +186,7 @@ final class JobDirectory {
       // The bytes do not show a name in UTF-16 or with escapes. No file has the empty hash.
       entries = JobFileReader.parseJobs(content, file.toString(), variables);
       fileHash = "";
+      addToContentHash(variables.encodeValues());
     }
     List<LocalJob> jobs = new ArrayList<>(entries.size());
     for (JobFileEntry entry : entries) {
@@ -185,6 +201,15 @@ final class JobDirectory {
       jobs.add(new LocalJob(name, file, upload, json.length));
     }
     return jobs;
+  }
+
+  private void addToContentHash(String text) {
+    contentHash.add(Hashing.sha256().hashUnencodedChars(text).asLong());
+  }
+
+  /** Identifies the files that have been read, with their variables, in any order. */
+  long getContentHash() {
+    return contentHash.sum();
   }
 
   private void checkNamespace(JobFileEntry entry) {

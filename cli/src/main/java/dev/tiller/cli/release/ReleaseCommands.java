@@ -15,7 +15,6 @@ import dev.tiller.client.model.ReleaseStatus;
 import dev.tiller.client.model.ReleaseSummary;
 import dev.tiller.client.model.RevertReleaseRequest;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -83,8 +82,7 @@ public final class ReleaseCommands {
       @Mixin Output output)
       throws InterruptedException {
     if (roll.isDryRun) {
-      return ReleaseViews.printPlan(
-          output, name, client.execute(ReleaseApi.planRevert(name)), Map.of());
+      return ReleaseViews.printPlan(output, name, client.execute(ReleaseApi.planRevert(name)));
     }
     ReleaseStart start =
         client.execute(

@@ -1,6 +1,5 @@
 package dev.tiller.cli.release;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tiller.cli.job.Diffs;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Formats;
@@ -20,8 +19,6 @@ import java.util.stream.Collectors;
 
 /** The text form of releases and their plans. */
 final class ReleaseViews {
-  /** The result of a dry run. {@code diffs} has the changed fields, by qualified name. */
-  record PlanReport(@JsonUnwrapped ReleasePlan plan, Map<String, List<FieldChange>> diffs) {}
 
   private ReleaseViews() {}
 
@@ -126,7 +123,7 @@ final class ReleaseViews {
               "It continues once the tasks fit. To undo it, use `%s`\n".formatted(revert)
                   + (release.jobs().prune() == 0
                       ? ""
-                      : "Prunes go last. If a pruned job has the port or capacity that is needed, stop it with `tiller job stop`\n");
+                      : "Prunes go last. If a pruned job has the capacity that is needed, stop it with `tiller job stop`\n");
           case AWAITING_PROMOTION ->
               "The canaries are healthy. Continue with `%s`, or undo it with `%s`\n"
                   .formatted(formatCommand("promote", release), revert);
@@ -142,17 +139,16 @@ final class ReleaseViews {
   }
 
   /** Returns the exit status of a dry run. */
-  static int printPlan(
-      Output output, String name, ReleasePlan plan, Map<String, List<FieldChange>> diffs) {
+  static int printPlan(Output output, String name, ReleasePlan plan) {
     long blockedCount =
         plan.changes().stream()
             .filter(change -> change.status() == ReleaseChangeStatus.BLOCKED)
             .count();
     output.printResult(
-        new PlanReport(plan, diffs),
+        plan,
         () ->
             plan.changes().stream()
-                    .map(change -> renderPlannedChange(change, diffs))
+                    .map(change -> renderPlannedChange(change, plan.diffs()))
                     .collect(Collectors.joining())
                 + describeCounts(name, plan.jobs())
                 + (blockedCount == 0

@@ -1,6 +1,7 @@
 package dev.tiller.cli.release;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.tiller.cli.release.JobDirectory.LocalJob;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
@@ -13,8 +14,10 @@ import dev.tiller.client.model.UploadRequest.PrunedJob;
 import dev.tiller.client.model.UploadRequest.UploadedJob;
 import dev.tiller.client.model.UploadResponse.CheckedJob;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Sends the changes of one apply in bounded parts, a few at a time. No job changes meanwhile. */
 final class Upload implements AutoCloseable {
@@ -39,10 +43,38 @@ final class Upload implements AutoCloseable {
   /** The flags of the command that concern every part. */
   record Options(boolean takesOwnership, boolean keepsDigests, boolean listsChanges) {}
 
+  /** The jobs of one request. */
+  static final class Part {
+    private final List<LocalJob> jobs = new ArrayList<>();
+    private final Set<String> images = new HashSet<>();
+    private int byteCount;
+
+    boolean hasRoomFor(LocalJob job) {
+      return jobs.size() < MAX_JOBS_PER_PART
+          && images.size() < MAX_IMAGES_PER_PART
+          && byteCount + job.jsonBytes() <= MAX_PART_BYTES;
+    }
+
+    void addJob(LocalJob job) {
+      jobs.add(job);
+      Optional.ofNullable(Objects.requireNonNull(job.upload()).definition())
+          .map(JobDefinition::image)
+          .ifPresent(images::add);
+      byteCount += job.jsonBytes();
+    }
+  }
+
+  private record SentPart(List<LocalJob> jobs, CompletableFuture<List<CheckedJob>> results) {}
+
   private final ClientOptions client;
   private final String releaseName;
   private final Options options;
   private final String id = UUID.randomUUID().toString();
+  private final ExecutorService executor = Executors.newFixedThreadPool(MAX_PARALLEL_PARTS);
+  private final AtomicBoolean isCancelled = new AtomicBoolean();
+  private final List<SentPart> sentParts = new ArrayList<>();
+  private Part part = new Part();
+  private int partCount;
   private volatile boolean isStored;
 
   Upload(ClientOptions client, String releaseName, Options options) {
@@ -55,54 +87,60 @@ final class Upload implements AutoCloseable {
     return id;
   }
 
-  /** Returns the server's check of each of {@code jobs}, and then of each of {@code pruned}. */
-  List<CheckedJob> sendChanges(List<LocalJob> jobs, List<OwnedJob> pruned) {
-    List<UploadRequest> parts = new ArrayList<>();
-    for (List<UploadedJob> group : groupJobs(jobs)) {
-      parts.add(new UploadRequest(id, group, null, options.takesOwnership, options.listsChanges));
+  /** Sends the job once its part is full. Thread-safe. */
+  synchronized void addJob(LocalJob job) {
+    if (!part.hasRoomFor(job)) {
+      sendJobs();
     }
+    part.addJob(job);
+  }
+
+  /**
+   * Returns the server's check of each of {@code jobs}, which have been added, and then of each of
+   * {@code pruned}.
+   */
+  List<CheckedJob> finishUpload(List<LocalJob> jobs, List<OwnedJob> pruned) {
+    sendJobs();
+    List<CompletableFuture<List<CheckedJob>>> pruneResults = new ArrayList<>();
     for (List<OwnedJob> group : Lists.partition(pruned, MAX_JOBS_PER_PART)) {
       List<PrunedJob> names =
           group.stream().map(job -> new PrunedJob(job.name(), job.namespace())).toList();
-      parts.add(new UploadRequest(id, null, names, null, null));
+      pruneResults.add(startPart(new UploadRequest(id, null, names, null, null)));
     }
-    isStored = !parts.isEmpty();
-    client.setShutdownAction(this::close);
-    var hasFailed = new AtomicBoolean();
-    List<CompletableFuture<List<CheckedJob>>> results = new ArrayList<>();
-    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_PARALLEL_PARTS)) {
-      for (UploadRequest part : parts) {
-        String key = id + "-" + results.size();
-        results.add(
-            CompletableFuture.supplyAsync(
-                    () -> hasFailed.get() ? List.<CheckedJob>of() : sendPart(part, key), executor)
-                .whenComplete((_, failure) -> hasFailed.compareAndSet(false, failure != null)));
-      }
+    executor.close();
+    Map<String, CheckedJob> resultsByName = HashMap.newHashMap(jobs.size());
+    for (SentPart sent : sentParts) {
+      Streams.forEachPair(
+          sent.jobs().stream().map(LocalJob::name),
+          sent.results().join().stream(),
+          resultsByName::put);
     }
-    return results.stream().flatMap(result -> result.join().stream()).toList();
+    List<CheckedJob> pruneChecks =
+        pruneResults.stream().flatMap(result -> result.join().stream()).toList();
+    return Stream.concat(
+            jobs.stream().map(job -> Objects.requireNonNull(resultsByName.get(job.name()))),
+            pruneChecks.stream())
+        .toList();
   }
 
-  static List<List<UploadedJob>> groupJobs(List<LocalJob> jobs) {
-    List<List<UploadedJob>> groups = new ArrayList<>();
-    int groupBytes = 0;
-    Set<String> groupImages = new HashSet<>();
-    for (LocalJob job : jobs) {
-      if (groups.isEmpty()
-          || groups.getLast().size() == MAX_JOBS_PER_PART
-          || groupImages.size() == MAX_IMAGES_PER_PART
-          || groupBytes + job.jsonBytes() > MAX_PART_BYTES) {
-        groups.add(new ArrayList<>());
-        groupBytes = 0;
-        groupImages.clear();
-      }
-      UploadedJob upload = Objects.requireNonNull(job.upload());
-      groups.getLast().add(upload);
-      Optional.ofNullable(upload.definition())
-          .map(JobDefinition::image)
-          .ifPresent(groupImages::add);
-      groupBytes += job.jsonBytes();
+  private synchronized void sendJobs() {
+    if (!part.jobs.isEmpty()) {
+      List<UploadedJob> uploads =
+          Lists.transform(part.jobs, job -> Objects.requireNonNull(job.upload()));
+      var request =
+          new UploadRequest(id, uploads, null, options.takesOwnership, options.listsChanges);
+      sentParts.add(new SentPart(part.jobs, startPart(request)));
+      part = new Part();
     }
-    return groups;
+  }
+
+  private synchronized CompletableFuture<List<CheckedJob>> startPart(UploadRequest request) {
+    isStored = true;
+    client.setShutdownAction(this::discardUpload);
+    String key = id + "-" + partCount++;
+    return CompletableFuture.supplyAsync(
+            () -> isCancelled.get() ? List.<CheckedJob>of() : sendPart(request, key), executor)
+        .whenComplete((_, failure) -> isCancelled.compareAndSet(false, failure != null));
   }
 
   private List<CheckedJob> sendPart(UploadRequest part, String idempotencyKey) {
@@ -125,9 +163,16 @@ final class Upload implements AutoCloseable {
     isStored = false;
   }
 
-  /** Frees the servers' memory early. An upload expires by itself, so a failure is ignored. */
+  /** Waits for the parts that are being sent, which would otherwise create the upload again. */
   @Override
   public void close() {
+    isCancelled.set(true);
+    executor.close();
+    discardUpload();
+  }
+
+  /** Frees the servers' memory early. An upload expires by itself, so a failure is ignored. */
+  private void discardUpload() {
     if (isStored) {
       isStored = false;
       client

@@ -19,12 +19,19 @@ class UploadTest {
   }
 
   private static List<Integer> listPartSizes(int jobCount, int jsonBytes, int imageCount) {
-    List<LocalJob> jobs = new ArrayList<>();
+    List<Integer> sizes = new ArrayList<>(List.of(0));
+    var part = new Upload.Part();
     for (int index = 0; index < jobCount; index++) {
       String name = "job-" + index;
       JobDefinition job = JobDefinition.builder(name).image("app:" + index % imageCount).build();
-      jobs.add(new LocalJob(name, Path.of(name), new UploadedJob(job, ""), jsonBytes));
+      var local = new LocalJob(name, Path.of(name), new UploadedJob(job, ""), jsonBytes);
+      if (!part.hasRoomFor(local)) {
+        part = new Upload.Part();
+        sizes.add(0);
+      }
+      part.addJob(local);
+      sizes.add(sizes.removeLast() + 1);
     }
-    return Upload.groupJobs(jobs).stream().map(List::size).toList();
+    return sizes;
   }
 }

@@ -1,8 +1,8 @@
 package dev.tiller.client.jobfile;
 
+import dev.tiller.client.json.InvalidFieldException;
 import java.util.List;
 import java.util.stream.Collectors;
-import dev.tiller.client.json.InvalidFieldException;
 
 /** A job file cannot be read. The message is "SOURCE:LINE: REASON". */
 public final class JobFileException extends RuntimeException {

@@ -107,9 +107,9 @@ public final class CapacityPreview {
           .map(state::findVisibleJob)
           .filter(holder -> holder != null && Releases.holdsStaticPort(state, holder, job))
           .findFirst()
-          .ifPresent(
-              holder ->
-                  decideCommand(Command.newBuilder().setStopJob(StopJob.newBuilder().setName(holder.name()))));
+          .ifPresent(holder ->
+              decideCommand(
+                  Command.newBuilder().setStopJob(StopJob.newBuilder().setName(holder.name()))));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tiller.core.controller;
 
-import java.util.Set;
 import static dev.tiller.core.controller.ReleaseFixture.NAME;
 import static dev.tiller.core.controller.ReleaseFixture.createService;
 import static dev.tiller.core.controller.ReleaseFixture.createServices;
@@ -32,10 +31,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReleaseTest {
   private static final ReleaseCommand.Empty EMPTY = ReleaseCommand.Empty.getDefaultInstance();

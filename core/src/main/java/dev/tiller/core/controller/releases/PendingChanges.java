@@ -1,8 +1,8 @@
 package dev.tiller.core.controller.releases;
 
-import dev.tiller.core.decision.ProposedState;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.ReleaseChange;

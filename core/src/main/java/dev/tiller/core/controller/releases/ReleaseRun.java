@@ -115,7 +115,9 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
       ChangeProgress progress = evaluateChange(change);
       recordProgress(edit, change, progress);
       JobState blocked =
-          progress.status() == Status.BLOCKED ? proposed.getState().findJob(change.getJobName()) : null;
+          progress.status() == Status.BLOCKED
+              ? proposed.getState().findJob(change.getJobName())
+              : null;
       if (blocked != null && Releases.mayAwaitStaticPort(blocked)) {
         pending.advancePortHolder(proposed, blocked);
       }

@@ -1,12 +1,7 @@
 package dev.tiller.core.controller.releases;
 
-import dev.tiller.core.state.WorkerState;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.tiller.core.jobs.JobEdit;
-import dev.tiller.core.planner.Fit;
-import java.util.Collections;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.core.jobs.JobEdit;
 import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -20,8 +15,13 @@ import dev.tiller.core.model.ReleaseOrBuilder;
 import dev.tiller.core.model.ReleaseParameters;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Functions on the records of releases. */
 public final class Releases {
@@ -120,9 +120,7 @@ public final class Releases {
 
   /** Returns whether {@code job} waits for workers, and has a static port. */
   public static boolean mayAwaitStaticPort(@Nullable JobState job) {
-    return job != null
-        && job.record().getWaitingSinceUs() != 0
-        && !listStaticPorts(job).isEmpty();
+    return job != null && job.record().getWaitingSinceUs() != 0 && !listStaticPorts(job).isEmpty();
   }
 
   /** Returns those of the job's current version, and none if it is not visible. */
@@ -142,18 +140,19 @@ public final class Releases {
   public static boolean holdsStaticPort(ClusterState state, JobState holder, JobState blocked) {
     List<Integer> ports = listStaticPorts(blocked);
     JobSpec spec = blocked.getSpec();
-    return holder.slots().toList().stream().limit(JobEdit.MAX_SLOT_COUNT)
+    return holder.slots().toList().stream()
+        .limit(JobEdit.MAX_SLOT_COUNT)
         .filter(slot -> !Collections.disjoint(slot.getTask().getPortsList(), ports))
-        .anyMatch(
-            slot -> {
-              WorkerState worker = state.findWorker(slot.getTask().getWorkerId());
-              return worker != null
-                  && Fit.isPlaceable(worker)
-                  && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
-                  && Fit.hasCapacity(worker, spec.getTask().getResources(), slot)
-                  && ports.stream()
-                      .allMatch(port -> !worker.usesPort(port) || slot.getTask().getPortsList().contains(port));
-            });
+        .anyMatch(slot -> {
+          WorkerState worker = state.findWorker(slot.getTask().getWorkerId());
+          return worker != null
+              && Fit.isPlaceable(worker)
+              && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
+              && Fit.hasCapacity(worker, spec.getTask().getResources(), slot)
+              && ports.stream()
+                  .allMatch(port ->
+                      !worker.usesPort(port) || slot.getTask().getPortsList().contains(port));
+        });
   }
 
   /** Returns the slots for which a quota charges {@code spec}. */

@@ -1,6 +1,8 @@
 package dev.tiller.server.http.endpoints;
 
+import com.google.common.collect.ImmutableList;
 import dev.tiller.client.model.ApplyRequest;
+import dev.tiller.client.model.FieldChange;
 import dev.tiller.client.model.ReleasePlan;
 import dev.tiller.client.model.ReleaseStart;
 import dev.tiller.client.model.RevertReleaseRequest;
@@ -15,6 +17,7 @@ import dev.tiller.core.model.ReleaseParameters;
 import dev.tiller.core.releases.CapacityPreview;
 import dev.tiller.core.releases.ReleaseCheck;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.views.ReleaseViews;
@@ -23,6 +26,7 @@ import dev.tiller.server.jobspec.Fields;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ReleaseStarts {
   private static final int HALT_ITEM_NUMBER = 1;
   private static final int MAX_MISSING_SECRET_COUNT = 20;
+  private static final int MAX_DIFF_COUNT = 1_000;
 
   /** {@code generation} is the release's in the checked state. */
   private record CheckedStart(ReleaseCheck check, long generation) {}
@@ -49,7 +54,14 @@ final class ReleaseStarts {
   }
 
   static CompletableFuture<ReleaseStart> applyRelease(Exchange exchange) {
-    ApplyRequest request = exchange.parseBody(ApplyRequest.class);
+    ApplyRequest request =
+        exchange.parseBody(
+            ApplyRequest.class,
+            body ->
+                body.contentHash() == null
+                    ? body
+                    : new ApplyRequest(
+                        null, null, null, body.maxParallelJobs(), body.contentHash()));
     int maxParallelJobs = parseMaxParallelJobs(request.maxParallelJobs());
     long generation = Fields.requirePresent("expected_generation", request.expectedGeneration());
     return startRelease(
@@ -189,7 +201,26 @@ final class ReleaseStarts {
             .map(change ->
                 ReleaseViews.renderPlannedChange(
                     change, blockedReasons.getOrDefault(change.getJobName(), "")))
-            .toList());
+            .toList(),
+        check.parameters().getRevert() ? listDiffs(exchange, state, check) : Map.of());
+  }
+
+  private static Map<String, List<FieldChange>> listDiffs(
+      Exchange exchange, ClusterState state, ReleaseCheck check) {
+    Map<String, List<FieldChange>> diffs = new TreeMap<>();
+    for (ReleaseChange change :
+        ImmutableList.sortedCopyOf(
+            Comparator.comparing(ReleaseChange::getJobName), check.changes())) {
+      JobState job = state.findVisibleJob(change.getJobName());
+      if (job != null && change.hasInput() && diffs.size() < MAX_DIFF_COUNT) {
+        exchange.checkRequestIsOpen();
+        diffs.put(
+            job.name(),
+            ReleaseUploads.listChanges(
+                exchange, state, job, Releases.createPut(change.getInput())));
+      }
+    }
+    return diffs;
   }
 
   /** Returns 0 for the default. */

@@ -147,11 +147,16 @@ final class ReleaseUploads {
         prepared,
         job.requestBytes(),
         stored != null && Boolean.TRUE.equals(request.listChanges())
-            ? JobSpecFormatter.listChanges(
-                state.unpackSpec(stored.getSpec()),
-                Submissions.getEffectiveSpec(state, job.put()),
-                exchange.getVisibility()::filterSpec)
+            ? listChanges(exchange, state, stored, job.put())
             : null);
+  }
+
+  static List<FieldChange> listChanges(
+      Exchange exchange, ClusterState state, JobState stored, PutJob put) {
+    return JobSpecFormatter.listChanges(
+        state.unpackSpec(stored.getSpec()),
+        Submissions.getEffectiveSpec(state, put),
+        exchange.getVisibility()::filterSpec);
   }
 
   private void addChange(Prepared prepared, int requestBytes, @Nullable List<FieldChange> changes) {

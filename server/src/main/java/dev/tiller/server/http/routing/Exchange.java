@@ -206,9 +206,14 @@ public final class Exchange {
 
   /** Parses the body as the route's type. Call it once, before the handler returns. */
   public <T> T parseBody(Class<T> type) {
-    Object value = body.parseValue(Objects.requireNonNull(route.bodyReader));
-    addToRequestHash(value);
-    return type.cast(value);
+    return parseBody(type, value -> value);
+  }
+
+  /** A repeat of the write may have another body with the same {@code getIdentity}. */
+  public <T> T parseBody(Class<T> type, Function<T, Object> getIdentity) {
+    T value = type.cast(body.parseValue(Objects.requireNonNull(route.bodyReader)));
+    addToRequestHash(getIdentity.apply(value));
+    return value;
   }
 
   /** Makes {@code part} one of the values that a repeat of a write must have too. */
