@@ -369,8 +369,8 @@ public final class TillerServer implements AutoCloseable {
     private final CompletableFuture<ThreadTimesReader> timesReader =
         CompletableFuture.supplyAsync(ThreadTimesReader::new, getExecutor(Component.BACKGROUND));
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
-    private final ListMapper partitionMapper =
-        CallerRunsListMapper.createForProcessors("partition");
+    private final ListMapper partitionMapper = CallerRunsListMapper.createForApply();
+    private final ListMapper roundMapper = CallerRunsListMapper.createForRounds();
     private final Transport workerTransport;
 
     Environment(Transport workerTransport) {
@@ -423,6 +423,11 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public ListMapper getPartitionMapper() {
       return partitionMapper;
+    }
+
+    @Override
+    public ListMapper getRoundMapper() {
+      return roundMapper;
     }
 
     @Override

@@ -68,7 +68,7 @@ final class LoopRun {
             random.nextLong(),
             isSerial
                 ? Optional.empty()
-                : Optional.of(CallerRunsListMapper.createForProcessors("partition")));
+                : Optional.of(CallerRunsListMapper.createForRounds()));
     planner = new Planner(random.split(), Effort.UNLIMITED);
     earlyPlanner = new Planner(random.split(), Effort.QUICK);
   }
