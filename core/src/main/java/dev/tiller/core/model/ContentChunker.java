@@ -1,5 +1,6 @@
 package dev.tiller.core.model;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -111,8 +112,9 @@ final class ContentChunker {
 
   private void endChunk() {
     if (position > chunkStart) {
-      ByteString data = ByteString.copyFrom(bytes, chunkStart, position - chunkStart);
-      chunks.add(ContentId.hashData(data).toContent(data));
+      int length = position - chunkStart;
+      ByteString data = UnsafeByteOperations.unsafeWrap(bytes, chunkStart, length);
+      chunks.add(ContentId.hashData(bytes, chunkStart, length).toContent(data));
       chunkStart = position;
     }
   }

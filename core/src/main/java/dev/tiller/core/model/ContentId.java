@@ -20,7 +20,11 @@ public record ContentId(long high, long low) {
   }
 
   public static ContentId hashData(byte[] data) {
-    ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashBytes(data).asBytes());
+    return hashData(data, 0, data.length);
+  }
+
+  static ContentId hashData(byte[] data, int offset, int length) {
+    ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashBytes(data, offset, length).asBytes());
     return new ContentId(hash.getLong(), hash.getLong());
   }
 
