@@ -66,9 +66,7 @@ final class LoopRun {
     leader =
         new LoopLeader(
             random.nextLong(),
-            isSerial
-                ? Optional.empty()
-                : Optional.of(CallerRunsListMapper.createForRounds()));
+            isSerial ? Optional.empty() : Optional.of(CallerRunsListMapper.createForRounds()));
     planner = new Planner(random.split(), Effort.UNLIMITED);
     earlyPlanner = new Planner(random.split(), Effort.QUICK);
   }

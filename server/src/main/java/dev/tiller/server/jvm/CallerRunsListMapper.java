@@ -67,7 +67,8 @@ public final class CallerRunsListMapper implements ListMapper {
         };
     return count == 0
         ? SEQUENTIAL
-        : new CallerRunsListMapper(new ForkJoinPool(count, threadFactory, null, true), count, microsPerThread);
+        : new CallerRunsListMapper(
+            new ForkJoinPool(count, threadFactory, null, true), count, microsPerThread);
   }
 
   /** Returns how long the current thread has waited for pool threads, in all mappers. */
@@ -78,7 +79,9 @@ public final class CallerRunsListMapper implements ListMapper {
   @Override
   public ListMapper sizeForWork(long estimatedMicros) {
     return new CallerRunsListMapper(
-        pool, Math.clamp(estimatedMicros / microsPerThread - 1, 0, poolThreadCount), microsPerThread);
+        pool,
+        Math.clamp(estimatedMicros / microsPerThread - 1, 0, poolThreadCount),
+        microsPerThread);
   }
 
   @Override

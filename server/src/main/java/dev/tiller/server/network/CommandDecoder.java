@@ -6,7 +6,6 @@ import com.google.protobuf.WireFormat;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.log.model.PeerFrame;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -42,9 +41,9 @@ final class CommandDecoder {
    * later, on the event loop.
    */
   boolean tryDecodeLater(
-      ByteBuffer bytes, Consumer<PeerFrame> onDecoded, Consumer<IOException> onMalformed)
+      byte[] bytes, Consumer<PeerFrame> onDecoded, Consumer<IOException> onMalformed)
       throws IOException {
-    int byteCount = bytes.remaining();
+    int byteCount = bytes.length;
     if (!hasCommandsOrPlans(bytes)) {
       return false;
     }
@@ -54,11 +53,9 @@ final class CommandDecoder {
         : pendingBytes >= MAX_PENDING_BYTES) {
       return false;
     }
-    byte[] copy = new byte[byteCount];
-    bytes.get(bytes.position(), copy);
     pendingBytes += byteCount;
     decoder.execute(() -> {
-      Runnable callback = decodeFrame(copy, onDecoded, onMalformed);
+      Runnable callback = decodeFrame(bytes, onDecoded, onMalformed);
       eventLoop.execute(() -> {
         pendingBytes -= byteCount;
         callback.run();
@@ -79,7 +76,7 @@ final class CommandDecoder {
     }
   }
 
-  private static boolean hasCommandsOrPlans(ByteBuffer bytes) throws IOException {
+  private static boolean hasCommandsOrPlans(byte[] bytes) throws IOException {
     CodedInputStream input = CodedInputStream.newInstance(bytes);
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       if (WireFormat.getTagFieldNumber(tag) == PeerFrame.MESSAGE_FIELD_NUMBER) {

@@ -354,8 +354,11 @@ public final class PeerMesh implements AutoCloseable {
     }
 
     @Override
-    public void onFrame(ByteBuffer bytes) throws IOException {
+    public void onFrame(ByteBuffer buffer) throws IOException {
       heardNanos = System.nanoTime();
+      // Protobuf would copy a direct buffer for each of the two readers.
+      byte[] bytes = new byte[buffer.remaining()];
+      buffer.get(buffer.position(), bytes);
       if (link == null
           || !commandDecoder.tryDecodeLater(
               bytes,

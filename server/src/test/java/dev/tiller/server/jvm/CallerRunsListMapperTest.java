@@ -36,7 +36,8 @@ class CallerRunsListMapperTest {
     List<Runnable> unstarted = new ArrayList<>();
     List<Integer> inputs = new ArrayList<>(List.of(1, 2));
     List<Integer> visited = new ArrayList<>();
-    new CallerRunsListMapper(unstarted::add, 7, ROUND_MICROS_PER_THREAD).forEach(inputs, visited::add);
+    new CallerRunsListMapper(unstarted::add, 7, ROUND_MICROS_PER_THREAD)
+        .forEach(inputs, visited::add);
 
     inputs.addAll(INPUTS);
     unstarted.getFirst().run();
@@ -46,13 +47,15 @@ class CallerRunsListMapperTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "599, 0", "600, 1", "1500, 4", "1000000, 7"})
   void threadsAreRequestedInProportionToTheWork(long estimatedMicros, int expectedCount) {
-    assertThat(countRequestedThreads(ROUND_MICROS_PER_THREAD, estimatedMicros)).isEqualTo(expectedCount);
+    assertThat(countRequestedThreads(ROUND_MICROS_PER_THREAD, estimatedMicros))
+        .isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
   @CsvSource({"3999, 0", "4000, 1", "16000, 7"})
   void applyRequestsThreadsOnlyForABacklog(long estimatedMicros, int expectedCount) {
-    assertThat(countRequestedThreads(APPLY_MICROS_PER_THREAD, estimatedMicros)).isEqualTo(expectedCount);
+    assertThat(countRequestedThreads(APPLY_MICROS_PER_THREAD, estimatedMicros))
+        .isEqualTo(expectedCount);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.server.log.model.PeerFrame;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,16 +66,9 @@ class CommandDecoderTest {
     assertThat(decodedTerms).isEmpty();
   }
 
-  /** Overwrites the buffer afterwards, as the transport does. */
   private boolean tryDecodeLater(byte[] bytes) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocateDirect(bytes.length).put(bytes).flip();
-    boolean isDeferred =
-        decoder.tryDecodeLater(
-            buffer,
-            frame -> decodedTerms.add(frame.getMessage().getCommands().getTerm()),
-            errors::add);
-    buffer.put(new byte[bytes.length]);
-    return isDeferred;
+    return decoder.tryDecodeLater(
+        bytes, frame -> decodedTerms.add(frame.getMessage().getCommands().getTerm()), errors::add);
   }
 
   private static byte[] encodeCommands(long term, int contentBytes) {
