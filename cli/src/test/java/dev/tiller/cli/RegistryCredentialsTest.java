@@ -149,6 +149,23 @@ class RegistryCredentialsTest {
   }
 
   @Test
+  void updateKeepsItsTaskUntilTheJobsSecretPullsTheNewImage() throws Exception {
+    putSecret("update", formatAuthFile("\"username\": \"tester\", \"password\": \"wrong\""));
+    String job = "{name: job, command: [sleep, '600'], update: {min_healthy: 0s}, %s}";
+    cli.runSuccessfully("job", "run", "-n=update", cli.writeFile("old.yaml", job.formatted("")));
+    String fields = "image: '%s', registry_secret: login".formatted(pinnedImage);
+    cli.runSuccessfully("job", "run", "-d", "-n=update", cli.writeFile("new.yaml", job.formatted(fields)));
+
+    waitUntil(() -> cli.runSuccessfully("job", "status", "job", "-n=update").contains("unauthorized"));
+    assertThat(cli.readJson("task", "list", "-n=update"))
+        .extracting(task -> task.get("state").asString())
+        .containsExactly("running");
+
+    putSecret("update", formatAuthFile("\"auth\": \"" + ENCODED_PASSWORD + "\""));
+    waitUntil(() -> cli.runSuccessfully("job", "status", "job", "-n=update").contains("version 2 succeeded"));
+  }
+
+  @Test
   void credentialHelperGetsTheMachinesVariables() throws Exception {
     cli.runSuccessfully("namespace", "put", "cloud");
 
