@@ -47,10 +47,13 @@ A preview has no workers, so it skips downloads (`ProposedState.isPreview`). Oth
 
 On real processes, an artifact that answered 404 was tried on both workers, the old task ran throughout, and the rollout was reverted at its deadline with curl's message. A drain with a download of 3 s stopped its task after it, and the successor ran 0.3 s later.
 
+A worker of 0.3.0 was updated as before. Its drain waited for the download on a worker of this version.
+
 `DownloadTest` scripts the cases in the simulator. Negative seeds give every job an artifact that takes up to 1.5 s, and fails for a third of the versions; the other seeds are unchanged. Seeds -600 to -101 passed.
 The progress checker needed one more rule: a system job's task may stay outdated on a worker whose download fails.
 
 ## Limits
 
 - A rebalance, and a move for a changed attribute of a worker, still download after the stop. So does an update with the same images that moves a task for its spread or its size.
+- A gang stops all its tasks at once, and downloads afterwards.
 - Nothing bounds the pulls of a whole cluster. A wave of new jobs has up to four on every worker for each namespace.

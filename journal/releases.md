@@ -109,7 +109,21 @@ The rolling is 19 to 48% shorter, but that is no measure of the polling by itsel
 The C1 threads show no gain in the time until the start, and about 6% less user CPU.
 
 What remains: a release decides its job commands serially, while users' commands run in partitions. Handing them to the partitions needs the release's records in the same entry as each command's result,
-and a partitioned round may defer a command to a later entry. That was not built. Parsing and uploading do not overlap either.
+and a partitioned round may defer a command to a later entry. That was not built.
+
+**A later profile says that it would not reach the target.** In a first apply of 12,000 jobs, on a machine with a load of 80, the leader's thread had 1,268 samples:
+
+| Part | Share |
+|---|---|
+| Deciding the release's job commands, and parsing their specs | 21% |
+| The release's polls, its own records and its scan | 21% |
+| Partitioned rounds, for passes, plans and reports | 24% |
+| The rest, such as serial plans, timers and peers | 34% |
+
+Only the first row could move to the partitions. If it cost nothing, the rolling of 5.9 s would take 4.7 s (a projection), after an upload of 2.5 s. A batch would also submit changes after a refused one, which now halts the release at once.
+
+**The CLI now uploads each part as soon as it is parsed.** I expected that to hide the parsing, and have not seen it do so. Until a quota refused the apply of 40,000 jobs, alternate runs took 3.8, 4.3, 3.9 and 3.3 s before, and 4.3, 3.9, 3.7 and 4.4 s after.
+The machine had a load of 50 on 32 cores, so it had no idle core to overlap on. The gain on an idle machine is not measured.
 
 ## Checks
 
@@ -126,13 +140,32 @@ Variants of a job file with variables and of three variable files (encodings, li
 | N1042 | A revert left the count that the apply had set, if the earlier file had none | The undo copied that file's "keep the count". It now does so only if no apply since has changed the count, and a scaling accompanies `RevertJob` |
 | N1043 | A revert stopped a healthy task for a spec whose secret was deleted | Only uploads checked secrets. A revert's check now does too |
 | N1044 | A job that an apply had taken over stayed owned after the revert | The undo had no owner, and was not saved for an unchanged job. It has both now |
-| N1045 | Renaming a job with a static port blocks until a user stops the old one | Still so; the CLI now says what to do. Pruning whenever a release is blocked was not tried: it would stop a working service for a successor that may never fit |
+| N1045 | Renaming a job with a static port blocks until a user stops the old one | See [static ports](#a-rename-with-a-static-port) |
 | N1047 | A prune failed an unchanged batch job that depended on the pruned one, without a warning | Only changed jobs were searched. The dependents of each pruned job now are too |
+
+## A rename with a static port
+
+The new job waited for the port, and the prune for the new job (N1045).
+
+| Option | Why not |
+|---|---|
+| Prune whenever a release is blocked | It would stop a working service for a successor that may never fit |
+| Prune first if two specs share a static port, as for a quota | The successor may fit on other workers. And a halt between the prune and the create would leave neither job running |
+| **Prune when a blocked job would fit in place of a pruned job's task that has its port** | Chosen. It needs no record, since a new leader polls the blocked change again |
+
+That prune ignores the limit of parallel jobs, which the blocked change may fill. The dry run applies the same rule. The successor still downloads its image after the stop.
+
+## Repeats, and the dry run of a revert
+
+`apply` ignored `--idempotency-key`, because a repeat has another upload and generation, so the servers would have refused it as another request. Leaving the body out of the request's hash would let a reused key drop a deploy silently.
+The CLI sends a `content_hash` of its files and variables, which stands for the upload in that hash.
+
+A revert has no upload to return differences, so its plan has them, for 1,000 jobs at most.
 
 ## Known limits
 
 - A job with an image tag is uploaded, and its registry asked, on every apply without `--keep-digests`. That was not timed at size. A part has at most 32 different images, so that its lookups fit its timeout.
 - The quota check compares totals after the rollouts. One job that trades count for size needs the larger of both meanwhile, and can still be refused in mid-release, which halts it.
 - Each job of a file keeps the file hash of its own last upload. After a change to one of them, that file is parsed on every apply, and one file is parsed by one thread.
-- A release that needs the workers' capacity or a static port of its pruned jobs stays blocked, since prunes go last. `--dry-run` says so.
+- A release that needs the workers' capacity of its pruned jobs stays blocked, since prunes go last. `--dry-run` says so.
 - A purged batch job looks like one that was collected, so an apply does not run it again.

@@ -154,15 +154,18 @@ class RegistryCredentialsTest {
     String job = "{name: job, command: [sleep, '600'], update: {min_healthy: 0s}, %s}";
     cli.runSuccessfully("job", "run", "-n=update", cli.writeFile("old.yaml", job.formatted("")));
     String fields = "image: '%s', registry_secret: login".formatted(pinnedImage);
-    cli.runSuccessfully("job", "run", "-d", "-n=update", cli.writeFile("new.yaml", job.formatted(fields)));
+    cli.runSuccessfully(
+        "job", "run", "-d", "-n=update", cli.writeFile("new.yaml", job.formatted(fields)));
 
-    waitUntil(() -> cli.runSuccessfully("job", "status", "job", "-n=update").contains("unauthorized"));
+    waitUntil(
+        () -> cli.runSuccessfully("job", "status", "job", "-n=update").contains("unauthorized"));
     assertThat(cli.readJson("task", "list", "-n=update"))
         .extracting(task -> task.get("state").asString())
         .containsExactly("running");
 
     putSecret("update", formatAuthFile("\"auth\": \"" + ENCODED_PASSWORD + "\""));
-    waitUntil(() -> cli.runSuccessfully("job", "status", "job", "-n=update").contains("version 2 succeeded"));
+    waitUntil(() ->
+        cli.runSuccessfully("job", "status", "job", "-n=update").contains("version 2 succeeded"));
   }
 
   @Test
