@@ -64,3 +64,11 @@ Making it effective needs one user namespace for all of a task's containers and 
 With only quotas, the CPU weights did not matter. A task that bursts must not take the reservation of another, so it gets a weight in proportion to its own. A capped task keeps
 at least the kernel's default: it cannot exceed its reservation anyway, and the ordinary small task needs no further write at its start.
 A task with `memory_limit` gets `oom_score_adj` 1000, so a machine that runs out of memory loses the tasks that overcommitted it first.
+
+## What the new fields broke
+
+`--var` promises that a value reaches the task as text. I missed that `env` had relied on never being expanded, and `ApplyTest` caught it; the CLI now escapes those values as it does arguments.
+The same review found that it looked for a shell only within one list, so `command: [sh, -c]` with a script in `args` went unnoticed, and that a value with a newline could add variables to an env file. Both are now refused.
+The CLI cannot know that an image's entrypoint is a shell.
+
+Stored jobs were checked with real programs: a job that 0.3.0 stored with `${TILLER_PORT_HTTP} $${B}` printed the same text after the upgrade and a restart, and its exported definition planned no replacement.

@@ -45,6 +45,7 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
     NONE,
     ARGUMENT,
     SCRIPT,
+    ENV_FILE,
     TEMPLATE
   }
 
@@ -140,40 +141,61 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
     } else if (node.isString()) {
       return JsonNodeFactory.instance.stringNode(replaceText(node.asString(), path, syntax));
     } else if (node.isArray()) {
-      BitSet scripts = syntax == Syntax.ARGUMENT ? findScripts(node, path) : new BitSet();
-      ArrayNode array = JsonNodeFactory.instance.arrayNode();
-      for (JsonNode element : node) {
-        Syntax elementSyntax = scripts.get(array.size()) ? Syntax.SCRIPT : syntax;
-        array.add(replaceNode(element, appendIndex(path, array.size()), elementSyntax));
-      }
-      return array;
+      return replaceElements(node, path, syntax, new BitSet());
     }
     ObjectNode object = JsonNodeFactory.instance.objectNode();
-    node.forEachEntry((name, child) ->
-        object.set(
-            name, replaceNode(child, appendField(path, name), getSyntax(path, name, child))));
+    node.forEachEntry((name, child) -> {
+      String childPath = appendField(path, name);
+      Syntax childSyntax = getSyntax(node, path, name);
+      object.set(
+          name,
+          childSyntax == Syntax.ARGUMENT && child.isArray() && hasReference(child)
+              ? replaceElements(child, childPath, childSyntax, findScripts(node, path, name))
+              : replaceNode(child, childPath, childSyntax));
+    });
     return object;
   }
 
+  private JsonNode replaceElements(JsonNode node, String path, Syntax syntax, BitSet scripts) {
+    ArrayNode array = JsonNodeFactory.instance.arrayNode();
+    for (JsonNode element : node) {
+      Syntax elementSyntax = scripts.get(array.size()) ? Syntax.SCRIPT : syntax;
+      array.add(replaceNode(element, appendIndex(path, array.size()), elementSyntax));
+    }
+    return array;
+  }
+
   /** A variable of the task may have the name of one of these fields. */
-  private static Syntax getSyntax(String parentPath, String name, JsonNode value) {
+  private static Syntax getSyntax(JsonNode parent, String parentPath, String name) {
+    JsonNode value = parent.path(name);
     // A worker expands ${NAME} in the values of env as it does in arguments.
     if ((COMMAND_FIELDS.contains(name) && value.isArray())
         || (value.isString() && (parentPath.equals("env") || parentPath.endsWith("].env")))) {
       return Syntax.ARGUMENT;
+    } else if (parentPath.startsWith("files[")
+        && parent.has("env")
+        && !"false".equalsIgnoreCase(parent.path("env").asString(""))
+        && (name.equals("template") || name.equals("content"))) {
+      return Syntax.ENV_FILE;
     }
     return name.equals("template") && parentPath.startsWith("files[")
         ? Syntax.TEMPLATE
         : Syntax.NONE;
   }
 
-  private BitSet findScripts(JsonNode command, String path) {
+  /** Returns indexes in the field {@code name}. The shell of a script in args can be in command. */
+  private BitSet findScripts(JsonNode parent, String parentPath, String name) {
     List<String> arguments = new ArrayList<>();
-    for (JsonNode argument : command) {
-      String text = argument.isString() ? argument.asString() : "";
-      arguments.add(replaceText(text, appendIndex(path, arguments.size()), Syntax.NONE));
+    for (String field : name.equals("args") ? List.of("command", "args") : List.of(name)) {
+      int index = 0;
+      for (JsonNode argument : parent.path(field)) {
+        String text = argument.isString() ? argument.asString() : "";
+        arguments.add(
+            replaceText(text, appendIndex(appendField(parentPath, field), index++), Syntax.NONE));
+      }
     }
-    return ShellScripts.findScripts(arguments, arguments);
+    return ShellScripts.findScripts(arguments, arguments)
+        .get(arguments.size() - parent.path(name).size(), arguments.size());
   }
 
   private String replaceText(String text, String path, Syntax syntax) {
@@ -200,6 +222,11 @@ public final class JobVariables implements UnaryOperator<JsonNode> {
       return TASK_REFERENCE.matcher(value).replaceAll("\\$$0");
     } else if (syntax == Syntax.TEMPLATE && !text.contains("{{=")) {
       return OPENING_BRACES.matcher(value).replaceAll("{{=<% %>=}}$0<%={{ }}=%>");
+    } else if (syntax == Syntax.ENV_FILE) {
+      throw new InvalidFieldException(
+          path,
+          "the value of variable %s has characters that an env file would interpret; put it in the job's env"
+              .formatted(name));
     }
     throw new InvalidFieldException(
         path,

@@ -49,6 +49,18 @@ class JobVariablesTest {
   }
 
   @Test
+  void scriptInArgsAndEnvFileRefuseSuchAValueToo() {
+    String job = "{name: a, command: [sh, -c], args: ['echo $(var.v)']}";
+    assertThatThrownBy(() -> parseJob(job, "a; true")).hasMessageContaining("args[0]: the value");
+    assertThat(parseJob("{name: a, command: [sh, -c], args: [env, $(var.v)]}", "a; b").args())
+        .containsExactly("env", "a; b");
+
+    String files = "{name: a, files: [{path: a, env: true, content: 'A=$(var.v)'}]}";
+    assertThatThrownBy(() -> parseJob(files, "1\nB=2")).hasMessageContaining("an env file would");
+    assertThat(parseJob(files, "1.2").files().getFirst().content()).isEqualTo("A=1.2");
+  }
+
+  @Test
   void missingAndMalformedReferencesNameTheirLine() {
     assertThatThrownBy(() -> parseJob("name: a\nenv:\n  A: $(var.w)", "1"))
         .hasMessageStartingWith("job.yaml:3: env.A: variable w has no value");
