@@ -1,6 +1,6 @@
 // Buttons that change the cluster, each after a confirmation.
 
-import { hasRole } from "./api.js";
+import { hasPermission, hasRole } from "./api.js";
 import { createNotice } from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
 import { formatMessage } from "./format.js";
@@ -68,7 +68,7 @@ function createDialog(label, { question, fields = {}, send }, onSuccess) {
 
 /**
  * Returns `{element, showSubject}` for buttons that a token with `role` sees. An action is `{label,
- * isAvailable, prepare}`. `prepare(subject)` returns `{question, fields, send}`, so the request
+ * isAvailable, prepare}`, and may have a `permission` that suffices too. `prepare(subject)` returns `{question, fields, send}`, so the request
  * applies to the subject as it was shown when the dialog opened. `send` gets the fields' values.
  */
 export function createActions(role, actions, onSuccess) {
@@ -85,8 +85,11 @@ export function createActions(role, actions, onSuccess) {
 
   function showSubject(newSubject) {
     subject = newSubject;
-    actions.forEach((action, index) => (buttons[index].hidden = !action.isAvailable(subject)));
-    element.hidden = !hasRole(role) || buttons.every((button) => button.hidden);
+    actions.forEach((action, index) => {
+      const isPermitted = hasRole(role) || hasPermission(action.permission);
+      buttons[index].hidden = !isPermitted || !action.isAvailable(subject);
+    });
+    element.hidden = buttons.every((button) => button.hidden);
   }
 
   return { element, showSubject };

@@ -25,11 +25,12 @@ export class ApiError extends Error {
 export const getSession = () => JSON.parse(sessionStorage.getItem(SESSION_KEY));
 export const removeSession = () => sessionStorage.removeItem(SESSION_KEY);
 export const hasRole = (role) => ROLES.indexOf(getSession()?.role) >= ROLES.indexOf(role);
+export const hasPermission = (permission) => getSession()?.permissions?.includes(permission) ?? false;
 
 /** Stores `secret` only if the server accepts it. */
-export async function createSession(secret) {
+export async function createSession(secret, { isLogin = false } = {}) {
   const token = await (await sendRequest("GET", "/v1/token", { secret })).json();
-  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ ...token, secret }));
+  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ ...token, secret, isLogin }));
 }
 
 /** Returns "?name=value&..." without the parameters that are empty. */

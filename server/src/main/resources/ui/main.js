@@ -1,6 +1,6 @@
 // Routes the URL's fragment to a page, and refreshes the page while it is visible.
 
-import { getSession, removeSession } from "./api.js";
+import { getSession, removeSession, sendRequest } from "./api.js";
 import { createHeading } from "./components.js";
 import { createEventsPage } from "./pages/events.js";
 import { createJobPage } from "./pages/job.js";
@@ -12,6 +12,7 @@ import { createRepairsPage } from "./pages/repairs.js";
 import { createTaskPage } from "./pages/task.js";
 import { createWorkerPage, createWorkersPage } from "./pages/workers.js";
 import { createPolling } from "./polling.js";
+import { finishLogin } from "./single-sign-on.js";
 
 // A page is a function of a context and the path's parameter. It returns `{elements, pollers}`.
 // The context is `{path, query, runRefresh}`.
@@ -80,6 +81,12 @@ async function showPage(signOutError) {
   }
 }
 
-document.getElementById("sign-out").addEventListener("click", () => signOut());
+document.getElementById("sign-out").addEventListener("click", () => {
+  if (getSession()?.isLogin) {
+    // Without a response, the token ends at its expiry.
+    sendRequest("DELETE", "/v1/token").catch(() => {});
+  }
+  signOut();
+});
 addEventListener("hashchange", () => showPage());
-showPage();
+finishLogin().then(() => showPage(), showPage);

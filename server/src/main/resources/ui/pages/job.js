@@ -159,6 +159,7 @@ function defineJobActions(path, title) {
     },
     {
       label: "Scale",
+      permission: "scale",
       isAvailable: ({ job }) => job.type !== "system" && !isStopped(job),
       prepare: ({ job }) => ({
         question: `Change the task count of ${title}, which is ${job.count}?`,

@@ -1,7 +1,8 @@
-import { createSession } from "../api.js";
+import { createSession, fetchJson } from "../api.js";
 import { createMutedText, createNotice } from "../components.js";
 import { createElement, patchChildren } from "../dom.js";
 import { formatMessage } from "../format.js";
+import { startLogin } from "../single-sign-on.js";
 
 function createFailure(error) {
   const isRefusal = error.status === 401 || error.status === 403;
@@ -31,14 +32,28 @@ export function createLoginPage(signOutError, onSignIn) {
       await createSession(input.value.trim());
       onSignIn();
     } catch (error) {
-      patchChildren(failure, createFailure(error));
+      showFailure(error);
     }
   };
+  const showFailure = (error) => patchChildren(failure, createFailure(error));
+  const createProviderButton = (provider) =>
+    createElement(
+      "button",
+      { type: "button", class: "primary", click: () => startLogin(provider).catch(showFailure) },
+      `Sign in with ${provider}`,
+    );
+  const providerButtons = createElement("div", { class: "contents" });
+  // A token still works if this request fails.
+  fetchJson("/v1/login").then(
+    ({ providers }) => providerButtons.append(...providers.map(createProviderButton)),
+    () => {},
+  );
   const form = createElement(
     "form",
     { class: "card login", submit: submitToken },
     createElement("h1", {}, "Sign in"),
     failure,
+    providerButtons,
     createElement("label", { for: "token" }, "API token"),
     input,
     createElement("button", { class: "primary" }, "Sign in"),

@@ -109,6 +109,7 @@ function defineWorkerActions(name) {
   return [
     {
       label: "Drain",
+      permission: "drain",
       isAvailable: (worker) => worker.drain === "none",
       prepare: (worker) => ({
         question: `Move all tasks off ${name}? After the deadline, they stop even if that makes a job unavailable.`,
@@ -120,6 +121,7 @@ function defineWorkerActions(name) {
     },
     {
       label: "End drain",
+      permission: "drain",
       isAvailable: (worker) => worker.drain !== "none",
       prepare: (worker) => ({
         question: worker.cordoned

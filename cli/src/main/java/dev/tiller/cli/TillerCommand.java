@@ -1,5 +1,8 @@
 package dev.tiller.cli;
 
+import dev.tiller.cli.login.ProviderCommands;
+import dev.tiller.cli.login.LogoutCommand;
+import dev.tiller.cli.login.LoginCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.cli.admin.AuditCommand;
@@ -62,6 +65,9 @@ public final class TillerCommand {
           ClusterCommands.class,
           SecretCommands.class,
           TokenCommands.class,
+          LoginCommand.class,
+          LogoutCommand.class,
+          ProviderCommands.class,
           ServerCommand.class,
           DevCommand.class,
           TrainCommand.class);

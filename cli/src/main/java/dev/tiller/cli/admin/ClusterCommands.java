@@ -1,5 +1,6 @@
 package dev.tiller.cli.admin;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
@@ -190,8 +191,17 @@ public final class ClusterCommands {
       name = "backup",
       description = "Write a consistent copy of the cluster's state to a new file.")
   void writeBackup(
-      @Parameters(paramLabel = "FILE") Path file, @Mixin ClientOptions client, @Mixin Output output)
+      @Parameters(paramLabel = "FILE") Path path,
+      @Option(
+              names = "--keep",
+              paramLabel = "COUNT",
+              description = "FILE is a directory: add a dated backup to it, and keep only the newest COUNT.")
+          @Nullable Integer keptCount,
+      @Mixin ClientOptions client,
+      @Mixin Output output)
       throws IOException {
+    BackupDirectory directory = keptCount == null ? null : BackupDirectory.create(path, keptCount);
+    Path file = directory == null ? path : directory.getFile(Instant.now());
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }
@@ -205,6 +215,9 @@ public final class ClusterCommands {
           e);
     }
     PrivateFiles.writeBytes(file, backup);
+    if (directory != null) {
+      directory.deleteOldFiles(file);
+    }
     output.printMessage(
         new BackupFile(file.toString(), backup.length),
         "Wrote %d bytes to %s".formatted(backup.length, file));

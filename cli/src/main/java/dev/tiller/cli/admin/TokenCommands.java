@@ -1,5 +1,8 @@
 package dev.tiller.cli.admin;
 
+import dev.tiller.client.json.ApiJson;
+import com.google.common.collect.Lists;
+import dev.tiller.client.model.TokenPermission;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -59,12 +62,18 @@ public final class TokenCommands {
               paramLabel = "DURATION",
               description = "The lifetime. Default: 24h for a join token, otherwise unlimited.")
           @Nullable Duration ttl,
+      @Option(
+              names = "--permission",
+              split = ",",
+              paramLabel = "NAME",
+              description = "What a read or deploy token may do besides: scale, exec, drain or backup.")
+          @Nullable List<TokenPermission> permissions,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws IOException {
     String namespaces = client.findExplicitNamespace();
-    if (namespaces != null && role == TokenRole.JOIN) {
-      throw new CommandException("--namespace does not apply to a join token");
+    if ((namespaces != null || permissions != null) && role == TokenRole.JOIN) {
+      throw new CommandException("%s does not apply to a join token".formatted(namespaces != null ? "--namespace" : "--permission"));
     }
     CreatedToken token =
         role == TokenRole.JOIN
@@ -74,7 +83,7 @@ public final class TokenCommands {
                 name,
                 role,
                 ttl,
-                namespaces == null ? null : Splitter.on(',').trimResults().splitToList(namespaces));
+                namespaces == null ? null : Splitter.on(',').trimResults().splitToList(namespaces), permissions);
     output.printMessage(token, token.secret());
   }
 
@@ -86,6 +95,7 @@ public final class TokenCommands {
             .addColumn("Name", TokenInfo::name)
             .addColumn("Role", TokenInfo::role)
             .addColumn("Namespaces", token -> String.join(",", token.namespaces()))
+            .addColumn("Permissions", token -> token.permissions() == null ? null : String.join(",", Lists.transform(token.permissions(), ApiJson::formatEnum)))
             .addColumn("Created", TokenInfo::createdAt)
             .addColumn("Expires", TokenInfo::expiresAt));
   }
@@ -109,7 +119,8 @@ public final class TokenCommands {
       String name,
       TokenRole role,
       @Nullable Duration ttl,
-      @Nullable List<String> namespaces) {
+      @Nullable List<String> namespaces,
+      @Nullable List<TokenPermission> permissions) {
     Instant expiresAt =
         ttl == null
             ? null
@@ -123,7 +134,7 @@ public final class TokenCommands {
                 UTF_8)
             .toString();
     return client.execute(
-        Api.createToken(new TokenRequest(name, role, expiresAt, secret, namespaces)));
+        Api.createToken(new TokenRequest(name, role, expiresAt, secret, namespaces, permissions)));
   }
 
   private static Optional<Instant> findEarlierExpiry(ClientOptions client, String name) {
@@ -145,7 +156,7 @@ public final class TokenCommands {
           "a join token identifies the cluster's CA: set TILLER_CA_FILE or pass --ca-file");
     }
     var caCertificate = Pem.readCertificate(caFile);
-    CreatedToken token = submitToken(client, name, TokenRole.JOIN, ttl, null);
+    CreatedToken token = submitToken(client, name, TokenRole.JOIN, ttl, null, null);
     String joinToken = JoinToken.create(caCertificate, token.secret()).formatToken();
     return new CreatedToken(name, token.role(), token.expiresAt(), joinToken);
   }

@@ -1,5 +1,6 @@
 package dev.tiller.cli.support;
 
+import java.nio.file.Files;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -41,7 +42,7 @@ public final class ClientOptions {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      description = "A file that holds the API token. Default: the token in TILLER_TOKEN.")
+      description = "A file that holds the API token. Default: TILLER_TOKEN, or that of `tiller login`.")
   @Nullable Path tokenFile;
 
   @Option(
@@ -179,8 +180,15 @@ public final class ClientOptions {
   }
 
   public ClientConfig createConfig() {
-    String servers = addresses != null ? addresses : requireVariable("TILLER_ADDR", "--address");
-    return ClientConfig.of(servers, readToken(), getCaFile())
+    return createConfig(readToken());
+  }
+
+  public String getAddresses() {
+    return addresses != null ? addresses : requireVariable("TILLER_ADDR", "--address");
+  }
+
+  public ClientConfig createConfig(String token) {
+    return ClientConfig.of(getAddresses(), token, getCaFile())
         .withTimeout(requestTimeout)
         .withNamespace(findNamespace())
         .withMinHedgeDelay(MIN_HEDGE_DELAY);
@@ -201,11 +209,15 @@ public final class ClientOptions {
   }
 
   private String readToken() {
-    if (tokenFile == null) {
-      return requireVariable("TILLER_TOKEN", "--token-file");
+    Path file = tokenFile;
+    if (file == null) {
+      file = SavedLogins.getTokenFile(getAddresses());
+      if (!Strings.nullToEmpty(System.getenv("TILLER_TOKEN")).isBlank() || !Files.exists(file)) {
+        return requireVariable("TILLER_TOKEN", "--token-file, or run `tiller login`");
+      }
     }
     try {
-      return TextFiles.readText(tokenFile);
+      return TextFiles.readText(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,4 +10,5 @@ public record TokenInfo(
     TokenRole role,
     Instant createdAt,
     @Nullable Instant expiresAt,
-    List<String> namespaces) {}
+    List<String> namespaces,
+    @Nullable List<TokenPermission> permissions) {}

@@ -16,4 +16,14 @@ public record TokenRequest(
     TokenRole role,
     @Nullable Instant expiresAt,
     @Nullable String secret,
-    @Nullable List<String> namespaces) {}
+    @Nullable List<String> namespaces,
+    @Nullable List<TokenPermission> permissions) {
+  public TokenRequest(
+      String name,
+      TokenRole role,
+      @Nullable Instant expiresAt,
+      @Nullable String secret,
+      @Nullable List<String> namespaces) {
+    this(name, role, expiresAt, secret, namespaces, null);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.controller.commands.IdentityProviders;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.controller.commands.Admission;
 import dev.tiller.core.controller.commands.CommandConditions;
@@ -280,6 +281,10 @@ public final class Controller {
       case WORKER_BATCH -> recordBatchOrItsParts(command.getWorkerBatch());
       case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());
       case PUT_TOKEN -> TokenCommands.putToken(proposed, command.getPutToken());
+      case PUT_IDENTITY_PROVIDER ->
+          IdentityProviders.putProvider(proposed, command.getPutIdentityProvider());
+      case DELETE_IDENTITY_PROVIDER ->
+          IdentityProviders.deleteProvider(proposed, command.getDeleteIdentityProvider());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(proposed, command.getRevokeToken());
       case RECORD_INCIDENT -> {
         proposed.recordIncident(command.getRecordIncident());

@@ -1,5 +1,7 @@
 package dev.tiller.server.http;
 
+import dev.tiller.server.http.endpoints.LoginEndpoints;
+import dev.tiller.server.http.endpoints.ProviderEndpoints;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tiller.protocol.registry.RegistryCredentials;
@@ -182,6 +184,8 @@ public final class HttpApiServer implements AutoCloseable {
                     Executors.callable(() -> secrets.checkKey(node.getLocalState()))));
     routes.addAll(secrets.createRoutes());
     routes.addAll(TokenEndpoints.createRoutes());
+    routes.addAll(ProviderEndpoints.createRoutes());
+    routes.addAll(new LoginEndpoints(node, keyFile).createRoutes());
     routes.addAll(NamespaceEndpoints.createRoutes());
     routes.addAll(AuditEndpoints.createRoutes());
     routes.addAll(events.createRoutes());

@@ -1,5 +1,8 @@
 package dev.tiller.server.http;
 
+import dev.tiller.client.model.TokenRequest;
+import dev.tiller.client.model.TokenPermission;
+import java.util.EnumMap;
 import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -39,6 +42,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ApiSecurityTest {
+  private static final Map<TokenPermission, String> PERMITTED_PATHS =
+      Map.of(
+          TokenPermission.SCALE, "/v1/jobs/absent/scale",
+          TokenPermission.EXEC, "/v1/tasks/99/exec",
+          TokenPermission.DRAIN, "/v1/workers/absent/(drain|cordon)",
+          TokenPermission.BACKUP, "/v1/cluster/backup");
+
   private static final String JOB = "{\"command\":[\"run\"],\"count\":0}";
 
   /** The simulated driver fails the start, with a detail that quotes the invalid duration. */
@@ -66,6 +76,11 @@ class ApiSecurityTest {
     String join = createToken("matrix-join", TokenRole.JOIN, Instant.now().plusSeconds(3600));
     String read = createToken("matrix-read", TokenRole.READ, null);
     String deploy = createToken("matrix-deploy", TokenRole.DEPLOY, null);
+    Map<TokenPermission, String> secretsByPermission = new EnumMap<>(TokenPermission.class);
+    for (TokenPermission permission : PERMITTED_PATHS.keySet()) {
+      var request = new TokenRequest("matrix-" + permission, TokenRole.READ, null, null, null, List.of(permission));
+      secretsByPermission.put(permission, api.cluster.execute(Api.createToken(request)).secret());
+    }
     List<String> openPaths = new ArrayList<>();
     for (var path :
         parseBody(api.sendRequest("GET", "/openapi.json", null)).get("paths").properties()) {
@@ -76,12 +91,17 @@ class ApiSecurityTest {
           openPaths.add(target);
           continue;
         }
+        if (target.equals("/v1/token") && method.equals("DELETE")) {
+          assertThat(getStatus(1, join, method, target)).isEqualTo(403);
+          assertThat(getStatus(1, read, method, target)).as("no login's token").isEqualTo(409);
+          continue;
+        }
         // A release's fingerprints and plans would confirm a guess of a redacted value.
         boolean write =
             target.matches("/v1/releases/absent/(jobs|plan|revert)")
                 || (!method.equals("GET") && !target.endsWith("/plan"));
         boolean administrative =
-            target.matches("/v1/(tokens.*|cluster/backup)")
+            target.matches("/v1/(tokens.*|providers|cluster/backup)")
                 || (write && !target.matches("/v1/(jobs|batch|releases|tasks|secrets|volumes)/.*"));
         assertThat(getStatus(1, "unknown", method, target)).as(target).isEqualTo(401);
         assertThat(getStatus(1, join, method, target)).as(target).isEqualTo(403);
@@ -91,11 +111,15 @@ class ApiSecurityTest {
         assertThat(getStatus(1, deploy, method, target) == 403)
             .as("%s %s", method, target)
             .isEqualTo(administrative);
+        PERMITTED_PATHS.forEach((permission, pattern) ->
+            assertThat(getStatus(1, secretsByPermission.get(permission), method, target) == 403)
+                .as("%s %s with %s", method, target, permission)
+                .isEqualTo((write || administrative) && !target.matches(pattern)));
       }
     }
 
     assertThat(openPaths)
-        .containsExactlyInAnyOrder("/health/live", "/health/ready", "/openapi.json");
+        .containsExactlyInAnyOrder("/health/live", "/health/ready", "/openapi.json", "/v1/login", "/v1/login", "/v1/login/start");
   }
 
   @Test

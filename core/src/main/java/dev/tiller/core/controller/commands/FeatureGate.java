@@ -47,6 +47,8 @@ public final class FeatureGate {
           new Feature("export", command -> command.getPutJob().getSpec().hasExport()),
           new Feature("a template that lists exports", FeatureGate::listsExports),
           new Feature("a cordon", Command::hasCordonWorker),
+          new Feature("permissions", command -> command.getPutToken().getPermissionsCount() > 0),
+          new Feature("single sign-on", command -> command.hasPutIdentityProvider() || command.hasDeleteIdentityProvider()),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

@@ -1,5 +1,8 @@
 package dev.tiller.core.controller.commands;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tiller.core.decision.ProposedState;
@@ -18,6 +21,11 @@ import java.util.List;
 public final class TokenCommands {
   private static final int MAX_TOKEN_COUNT = 10_000;
 
+  /** Logins leave room for the tokens that an admin creates, and for each other's. */
+  private static final int MAX_COUNT_FOR_LOGIN = 9_000;
+
+  private static final int MAX_COUNT_PER_SUBJECT = 256;
+
   /** Bounds a step. Later creations delete the other expired tokens. */
   private static final int MAX_DELETED_COUNT = 256;
 
@@ -27,7 +35,12 @@ public final class TokenCommands {
   public static CommandResult putToken(ProposedState proposed, Token token) {
     ClusterState state = proposed.getState();
     Transaction.Builder transaction = Transaction.newBuilder();
+    boolean isLogin = !token.getProviderName().isEmpty();
+    if (isLogin && IdentityProviders.findProvider(state, token.getProviderName()) == null) {
+      return Results.createError(Code.NOT_FOUND, "provider=%s does not exist", token.getProviderName());
+    }
     int tokenCount = 0;
+    List<Token> tokensOfSubject = new ArrayList<>();
     for (Token existing : state.getStoredTokens()) {
       if (existing.getExpiresAtMs() != 0 && existing.getExpiresAtMs() <= proposed.getWallMillis()) {
         // The write replaces a record with its hash, and a deletion would apply after the write.
@@ -44,9 +57,17 @@ public final class TokenCommands {
             Code.CONFLICT, "token=%s already has this secret", existing.getName());
       } else {
         tokenCount++;
+        if (isLogin
+            && existing.getSubject().equals(token.getSubject())
+            && existing.getProviderName().equals(token.getProviderName())) {
+          tokensOfSubject.add(existing);
+        }
       }
     }
-    if (tokenCount >= MAX_TOKEN_COUNT) {
+    if (tokensOfSubject.size() >= MAX_COUNT_PER_SUBJECT) {
+      transaction.addDeletedTokenHashes(
+          Collections.min(tokensOfSubject, Comparator.comparingLong(Token::getCreatedAtMs)).getHash());
+    } else if (tokenCount >= (isLogin ? MAX_COUNT_FOR_LOGIN : MAX_TOKEN_COUNT)) {
       return Results.createError(Code.CONFLICT, "the limit of %d tokens is reached", tokenCount);
     }
     transaction.addPutTokens(

@@ -1,5 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -80,7 +81,7 @@ public final class ClusterEndpoints {
                 "List repairs and rejections, newest first")
             .buildPaged(Repair.class, ClusterEndpoints::listRepairs),
         Route.defineRoute(
-                "GET", "/v1/cluster/backup", ADMIN, "getBackup", "Download a consistent snapshot")
+                "GET", "/v1/cluster/backup", ADMIN, "getBackup", "Download a consistent snapshot").withPermission(Token.Permission.BACKUP)
             .buildStream(
                 Content.BINARY, exchange -> exchange.scanState(ClusterEndpoints::createBackup)),
         Route.defineRoute("POST", "/v1/cluster/servers", ADMIN, "addServer", "Add a running server")

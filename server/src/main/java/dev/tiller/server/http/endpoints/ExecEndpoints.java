@@ -1,5 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static java.util.Objects.requireNonNullElse;
 
@@ -46,7 +47,7 @@ public final class ExecEndpoints {
                 "/v1/tasks/{id}/exec",
                 DEPLOY,
                 "execInTask",
-                "Start or continue a command in a task")
+                "Start or continue a command in a task").withPermission(Token.Permission.EXEC)
             .withBody(ExecRequest.class)
             .buildJson(ExecResponse.class, this::execInTask));
   }

@@ -1,5 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.DEPLOY;
 
 import dev.tiller.client.json.InvalidFieldException;
@@ -66,7 +67,7 @@ public final class JobWriteEndpoints {
         Route.defineRoute("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
             .withParameters(PURGE, FORCE, EXPECTED_VERSION)
             .buildJson(JobChange.class, JobWriteEndpoints::stopJob),
-        Route.defineRoute("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count")
+        Route.defineRoute("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count").withPermission(Token.Permission.SCALE)
             .withParameters(EXPECTED_VERSION)
             .withBody(ScaleRequest.class)
             .buildJson(JobChange.class, JobWriteEndpoints::scaleJob),

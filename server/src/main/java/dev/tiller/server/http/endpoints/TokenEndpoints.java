@@ -1,5 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.server.login.TokenGrants;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -31,7 +32,6 @@ import java.util.regex.Pattern;
 /** The routes of tokens. */
 public final class TokenEndpoints {
   private static final Pattern SECRET = Pattern.compile("[A-Za-z0-9_-]{32,128}");
-  private static final int MAX_NAMESPACE_COUNT = 32;
   private static final Duration MAX_LIFETIME = Duration.ofDays(36_500);
 
   private TokenEndpoints() {}
@@ -47,7 +47,7 @@ public final class TokenEndpoints {
             .forMonitoring()
             .buildJson(
                 TokenInfo.class,
-                exchange -> exchange.runMonitoring(() -> renderToken(exchange.getToken()))),
+                exchange -> exchange.runMonitoring(() -> TokenGrants.renderToken(exchange.getToken()))),
         Route.defineRoute("GET", "/v1/tokens", ADMIN, "listTokens", "List tokens by name")
             .buildPaged(TokenInfo.class, TokenEndpoints::listTokens),
         Route.defineRoute("POST", "/v1/tokens", ADMIN, "createToken", "Create a token")
@@ -63,16 +63,7 @@ public final class TokenEndpoints {
         _ -> Exchange.MAX_LOOKUP_RECORD_COUNT,
         state ->
             paging.selectByName(
-                Streams.stream(state.getTokens()), Token::getName, TokenEndpoints::renderToken));
-  }
-
-  private static TokenInfo renderToken(Token token) {
-    return new TokenInfo(
-        token.getName(),
-        TokenRole.valueOf(token.getRole().name()),
-        Instant.ofEpochMilli(token.getCreatedAtMs()),
-        Values.toInstantOrNull(token.getExpiresAtMs()),
-        listNamespaces(token));
+                Streams.stream(state.getTokens()), Token::getName, TokenGrants::renderToken));
   }
 
   private static CompletableFuture<CreatedToken> createToken(Exchange exchange) {
@@ -85,10 +76,8 @@ public final class TokenEndpoints {
     // A repeat must not return a secret other than that of the token that exists.
     exchange.addToRequestHash(secret);
     Token.Builder token =
-        Token.newBuilder()
+        TokenGrants.parseGrant("", request.role(), request.namespaces(), request.permissions())
             .setName(Fields.parseName("name", request.name()))
-            .setRole(Token.Role.valueOf(Fields.requirePresent("role", request.role()).name()))
-            .addAllNamespaces(parseNamespaces(request))
             .setHash(Secrets.hashSecret(secret));
     return submitToken(exchange, token, request)
         .thenApply(
@@ -103,29 +92,6 @@ public final class TokenEndpoints {
       return Results.acknowledgeRepeat(exchange, invalid);
     }
     return exchange.submitCommand(Command.newBuilder().setPutToken(token));
-  }
-
-  private static List<String> listNamespaces(Token token) {
-    if (token.getRole() == Token.Role.JOIN || token.getNamespacesCount() > 0) {
-      return token.getNamespacesList();
-    }
-    return List.of(Namespaces.hasAllNamespaces(token) ? Namespaces.ALL : Namespaces.DEFAULT);
-  }
-
-  private static List<String> parseNamespaces(TokenRequest request) {
-    List<String> names = request.namespaces();
-    boolean all = names == null || names.equals(List.of(Namespaces.ALL));
-    if (request.role() == TokenRole.ADMIN || request.role() == TokenRole.JOIN) {
-      if (!all) {
-        throw new InvalidFieldException("namespaces", "only a read or deploy token can be limited");
-      }
-      return List.of();
-    } else if (names != null && names.isEmpty()) {
-      throw new InvalidFieldException("namespaces", "must not be empty; omit it for all");
-    }
-    return all
-        ? List.of(Namespaces.ALL)
-        : Fields.parseSet("namespaces", names, MAX_NAMESPACE_COUNT, Fields::parseName);
   }
 
   private static long parseExpiry(TokenRequest request, Instant now) {

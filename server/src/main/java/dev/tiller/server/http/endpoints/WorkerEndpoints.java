@@ -1,5 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -113,10 +114,10 @@ public final class WorkerEndpoints {
                 "/v1/workers/{name}/drain",
                 ADMIN,
                 "drainWorker",
-                "Move all tasks off a worker")
+                "Move all tasks off a worker").withPermission(Token.Permission.DRAIN)
             .withBody(DrainRequest.class)
             .buildJson(Acknowledgement.class, WorkerEndpoints::drainWorker),
-        Route.defineRoute("DELETE", "/v1/workers/{name}/drain", ADMIN, "cancelDrain", "End a drain")
+        Route.defineRoute("DELETE", "/v1/workers/{name}/drain", ADMIN, "cancelDrain", "End a drain").withPermission(Token.Permission.DRAIN)
             .buildJson(
                 Acknowledgement.class, exchange -> submitDrain(exchange, DrainWorker.newBuilder())),
         Route.defineRoute(
@@ -124,10 +125,10 @@ public final class WorkerEndpoints {
                 "/v1/workers/{name}/cordon",
                 ADMIN,
                 "cordonWorker",
-                "Place no new task on a worker, and leave its tasks running")
+                "Place no new task on a worker, and leave its tasks running").withPermission(Token.Permission.DRAIN)
             .buildJson(Acknowledgement.class, exchange -> submitCordon(exchange, true)),
         Route.defineRoute(
-                "DELETE", "/v1/workers/{name}/cordon", ADMIN, "uncordonWorker", "End a cordon")
+                "DELETE", "/v1/workers/{name}/cordon", ADMIN, "uncordonWorker", "End a cordon").withPermission(Token.Permission.DRAIN)
             .buildJson(Acknowledgement.class, exchange -> submitCordon(exchange, false)));
   }
 

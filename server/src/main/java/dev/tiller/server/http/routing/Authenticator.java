@@ -1,5 +1,6 @@
 package dev.tiller.server.http.routing;
 
+import java.util.Objects;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -36,8 +37,8 @@ final class Authenticator {
             .build(CacheLoader.from(() -> createLimiter(limits.requestsPerSecondPerToken())));
   }
 
-  /** Returns the token in the {@code authorization} header, if it has {@code role}. */
-  CompletableFuture<Caller> authenticateRequest(@Nullable String authorization, Token.Role role) {
+  /** Returns the token in the {@code authorization} header, if it may use {@code route}. */
+  CompletableFuture<Caller> authenticateRequest(@Nullable String authorization, Route route) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new ProblemException(
@@ -54,7 +55,7 @@ final class Authenticator {
                 .formatted(limits.requestsPerSecondPerToken()));
       }
       return CompletableFuture.completedFuture(
-          new Caller(checkRole(requireUnexpired(localToken, node.readWallMillis()), role), secret));
+          new Caller(checkRole(requireUnexpired(localToken, node.readWallMillis()), route), secret));
     }
     if (!unknownTokenLimiter.tryAcquire(System.nanoTime())) {
       throw new ProblemException(429, "too many requests have unknown tokens");
@@ -63,7 +64,7 @@ final class Authenticator {
     return node.readState()
         .thenApply(current ->
             new Caller(
-                checkRole(requireUnexpired(current.findToken(hash), node.readWallMillis()), role),
+                checkRole(requireUnexpired(current.findToken(hash), node.readWallMillis()), route),
                 secret));
   }
 
@@ -74,7 +75,8 @@ final class Authenticator {
     return token;
   }
 
-  private static Token checkRole(Token token, Token.Role required) {
+  private static Token checkRole(Token token, Route route) {
+    Token.Role required = Objects.requireNonNull(route.role);
     Token.Role role = token.getRole();
     boolean permitted =
         switch (role) {
@@ -83,11 +85,11 @@ final class Authenticator {
           case READ -> required == Token.Role.READ;
           case JOIN, UNRECOGNIZED -> false;
         };
-    if (!permitted) {
+    if (!permitted && !token.getPermissionsList().contains(route.permission)) {
       throw new ProblemException(
           403,
-          "the token has the %s role; this request needs %s"
-              .formatted(ApiJson.formatEnum(role), ApiJson.formatEnum(required)));
+          "the token has the %s role; this request needs %s%s"
+              .formatted(ApiJson.formatEnum(role), ApiJson.formatEnum(required), route.describePermission()));
     }
     return token;
   }

@@ -26,6 +26,7 @@ public final class Route {
   final String operationId;
   final String summary;
   final Token.@Nullable Role role;
+  final Token.@Nullable Permission permission;
   final List<Parameter<?>> parameters;
   final @Nullable ObjectReader bodyReader;
   final @Nullable JavaType responseType;
@@ -40,6 +41,7 @@ public final class Route {
     this.operationId = builder.operationId;
     this.summary = builder.summary;
     this.role = builder.role;
+    this.permission = builder.permission;
     if (Api.isNamespaced(path)) {
       builder.withParameters(NamespaceScope.PARAMETER);
     }
@@ -57,9 +59,15 @@ public final class Route {
     return path.startsWith("/v1/jobs/{name}") || path.equals("/v1/workers/{name}/drain");
   }
 
+  /** Returns the text that follows the name of the route's role. */
+  String describePermission() {
+    return permission == null ? "" : ", or the permission " + ApiJson.formatEnum(permission);
+  }
+
   /** Returns whether the request may change the cluster. */
   boolean isWrite() {
-    return !method.equals("GET") && role != Token.Role.READ;
+    // A login has no token to order its writes by.
+    return !method.equals("GET") && role != null && (role != Token.Role.READ || method.equals("DELETE"));
   }
 
   /**
@@ -99,6 +107,7 @@ public final class Route {
     private @Nullable JavaType responseType;
     private String responseMediaType = Content.JSON;
     private boolean monitoring;
+    private Token.@Nullable Permission permission;
 
     private Builder(
         String method, String path, Token.@Nullable Role role, String operationId, String summary) {
@@ -116,6 +125,12 @@ public final class Route {
 
     public Builder withBody(Class<?> type) {
       bodyType = type;
+      return this;
+    }
+
+    /** Also admits a token of a lower role that has {@code granted}. */
+    public Builder withPermission(Token.Permission granted) {
+      permission = granted;
       return this;
     }
 

@@ -223,7 +223,7 @@ public final class Router implements Handler<HttpServerRequest> {
       }
       CompletableFuture<Caller> authenticated =
           authenticator.authenticateRequest(
-              request.getHeader(HttpHeaders.AUTHORIZATION), route.role);
+              request.getHeader(HttpHeaders.AUTHORIZATION), route);
       if (!authenticated.isDone()) {
         request.pause();
       }

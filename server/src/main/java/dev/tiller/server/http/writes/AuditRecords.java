@@ -1,5 +1,6 @@
 package dev.tiller.server.http.writes;
 
+import com.google.common.collect.Lists;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.model.AuditRecord;
@@ -61,6 +62,7 @@ public final class AuditRecords {
       case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
       case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
       case PUT_TOKEN -> describeToken(command.getPutToken());
+      case PUT_IDENTITY_PROVIDER -> "issuer=" + command.getPutIdentityProvider().getIssuer();
       case PUT_NAMESPACE -> describeLimits(command);
       default -> "";
     };
@@ -71,7 +73,10 @@ public final class AuditRecords {
         + ApiJson.formatEnum(token.getRole())
         + (token.getNamespacesCount() == 0
             ? ""
-            : " namespaces=" + String.join(",", token.getNamespacesList()));
+            : " namespaces=" + String.join(",", token.getNamespacesList()))
+        + (token.getPermissionsCount() == 0
+            ? ""
+            : " permissions=" + String.join(",", Lists.transform(token.getPermissionsList(), ApiJson::formatEnum)));
   }
 
   private static String describeLimits(Command command) {

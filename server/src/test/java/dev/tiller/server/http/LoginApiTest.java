@@ -1,0 +1,213 @@
+package dev.tiller.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import dev.tiller.client.Api;
+import dev.tiller.client.ClientConfig;
+import dev.tiller.client.LoginApi;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.model.LoginRequest;
+import dev.tiller.client.model.LoginResult;
+import dev.tiller.client.model.LoginStart;
+import dev.tiller.client.model.TokenPermission;
+import dev.tiller.client.model.TokenRole;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logins against a provider that signs whatever a test asks for. */
+@SuppressWarnings("JavaUtilDate")
+class LoginApiTest {
+  private static final String PROVIDER =
+      """
+      {"issuer": "%s", "client_id": "tiller", "audience": "production", "rules": [
+        {"claims": {"groups": "debug"}, "role": "read", "namespaces": ["a"], "permissions": ["exec"]},
+        {"claims": {"groups": "staff"}, "role": "read", "namespaces": ["b"]},
+        {"claims": {"groups": "a", "/git/ref": "main"}, "role": "deploy", "namespaces": ["a"]},
+        {"claims": {"groups": "b"}, "role": "deploy", "namespaces": ["b"]},
+        {"claims": {"email": "root@example.com"}, "role": "admin"}]}
+      """;
+
+  private static ApiFixture api;
+  private static HttpServer server;
+  private static String issuer;
+  private static RSAKey key;
+  private static volatile String idToken;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    api = new ApiFixture(directory, 3);
+    key = new RSAKeyGenerator(2048).keyID("k").generate();
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    issuer = "http://127.0.0.1:" + server.getAddress().getPort();
+    serveJson(
+        "/.well-known/openid-configuration",
+        () ->
+            """
+            {"issuer": "%1$s", "jwks_uri": "%1$s/keys", "token_endpoint": "%1$s/token",
+             "authorization_endpoint": "%1$s/authorize"}"""
+                .formatted(issuer));
+    serveJson("/keys", () -> new JWKSet(key).toString());
+    serveJson("/token", () -> "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"id_token\": \"%s\"}".formatted(idToken));
+    server.start();
+    putProvider("sso", issuer);
+  }
+
+  private static void serveJson(String path, Supplier<String> body) {
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            exchange.getResponseHeaders().set("content-type", "application/json");
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.get().getBytes(UTF_8));
+          }
+        });
+  }
+
+  private static void putProvider(String name, String url) {
+    var response = api.sendRequest("PUT", "/v1/providers/" + name, PROVIDER.formatted(url));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    server.stop(0);
+    api.close();
+  }
+
+  private static JWTClaimsSet.Builder createClaims(String... groups) {
+    return new JWTClaimsSet.Builder()
+        .issuer(issuer)
+        .subject("user-1")
+        .audience("production")
+        .issueTime(new Date())
+        .expirationTime(Date.from(Instant.now().plusSeconds(3600)))
+        .claim("email", "user@example.com")
+        .claim("groups", List.of(groups));
+  }
+
+  private static String signJwt(JWSAlgorithm algorithm, JWSSigner signer, JWTClaimsSet.Builder claims) throws JOSEException {
+    var jwt = new SignedJWT(new JWSHeader.Builder(algorithm).keyID("k").build(), claims.build());
+    jwt.sign(signer);
+    return jwt.serialize();
+  }
+
+  private static String signJwt(JWTClaimsSet.Builder claims) throws JOSEException {
+    return signJwt(JWSAlgorithm.RS256, new RSASSASigner(key), claims);
+  }
+
+  private static LoginResult exchangeJwt(String provider, String jwt) {
+    return api.cluster.execute(LoginApi.finishLogin(LoginRequest.ofJwt(provider, jwt)));
+  }
+
+  private static LoginResult logIn(JWTClaimsSet.Builder claims) throws JOSEException {
+    return exchangeJwt("sso", signJwt(claims));
+  }
+
+  private static TillerClient createClient(LoginResult login) {
+    return new TillerClient(ClientConfig.of(api.getUrl(2), login.secret(), null));
+  }
+
+  @Test
+  void highestRoleGetsTheNamespacesOfItsRules() throws Exception {
+    var claims = createClaims("staff", "a", "b");
+    assertThat(logIn(claims).token().namespaces()).containsExactly("b");
+
+    LoginResult login = logIn(claims.claim("git", Map.of("ref", "main")));
+
+    assertThat(login.token().role()).isEqualTo(TokenRole.DEPLOY);
+    assertThat(login.token().namespaces()).containsExactly("a", "b");
+    assertThat(login.token().name()).startsWith("sso:user@example.com:");
+    LoginRequest lower = LoginRequest.ofJwt("sso", signJwt(claims)).withRole(TokenRole.READ);
+    assertThat(api.cluster.execute(LoginApi.finishLogin(lower)).token().role()).isEqualTo(TokenRole.READ);
+  }
+
+  @Test
+  void permissionDoesNotSpreadToTheNamespaceOfAnotherRule() throws Exception {
+    LoginResult login = logIn(createClaims("debug", "staff"));
+
+    assertThat(login.token().permissions()).containsExactly(TokenPermission.EXEC);
+    assertThat(login.token().namespaces()).containsExactly("a");
+  }
+
+  @Test
+  void eachInvalidJwtIsRefusedWithItsCause() throws Exception {
+    assertThatThrownBy(() -> logIn(createClaims("other"))).hasMessageContaining("no rule");
+    assertThatThrownBy(() -> logIn(createClaims().claim("email", "root@example.com").claim("email_verified", false)))
+        .hasMessageContaining("no rule");
+    assertThatThrownBy(() -> logIn(createClaims("b").issuer("https://example.com"))).hasMessageContaining("iss");
+    assertThatThrownBy(() -> logIn(createClaims("b").audience("tiller"))).hasMessageContaining("aud");
+    assertThatThrownBy(() -> logIn(createClaims("b").expirationTime(new Date(1000)))).hasMessageContaining("Expired");
+    assertThatThrownBy(() -> logIn(createClaims("b").expirationTime(null))).hasMessageContaining("exp");
+    String symmetric = signJwt(JWSAlgorithm.HS256, new MACSigner(key.toRSAPublicKey().getEncoded()), createClaims("b"));
+    assertThatThrownBy(() -> exchangeJwt("sso", symmetric)).hasMessageContaining("algorithm");
+    assertThatThrownBy(() -> exchangeJwt("sso", new PlainJWT(createClaims("b").build()).serialize()))
+        .hasMessageContaining("Unsecured");
+    String forged = signJwt(JWSAlgorithm.RS256, new RSASSASigner(new RSAKeyGenerator(2048).generate()), createClaims("b"));
+    assertThatThrownBy(() -> exchangeJwt("sso", forged)).hasMessageContaining("signature");
+  }
+
+  @Test
+  void idTokenMustHaveTheNonceAndTheClientOfItsLogin() throws Exception {
+    LoginRequest request =
+        api.cluster.execute(LoginApi.startLogin(new LoginStart("sso", "http://127.0.0.1/callback"))).request().withCode("c");
+
+    idToken = signJwt(createClaims("b").audience("tiller").claim("nonce", "other"));
+    assertThatThrownBy(() -> api.cluster.execute(LoginApi.finishLogin(request))).hasMessageContaining("nonce");
+    idToken = signJwt(createClaims("b").claim("nonce", request.nonce()));
+    assertThatThrownBy(() -> api.cluster.execute(LoginApi.finishLogin(request))).hasMessageContaining("audience");
+    idToken = signJwt(createClaims("b").audience("tiller").claim("nonce", request.nonce()));
+    assertThat(api.cluster.execute(LoginApi.finishLogin(request)).token().role()).isEqualTo(TokenRole.DEPLOY);
+  }
+
+  @Test
+  void outageStopsOnlyLoginsAndDeletionRevokesTheTokens() throws Exception {
+    putProvider("brief", issuer);
+    String jwt = signJwt(createClaims().claim("email", "root@example.com"));
+    try (TillerClient client = createClient(exchangeJwt("brief", jwt))) {
+      putProvider("brief", issuer + "/absent");
+      assertThatThrownBy(() -> exchangeJwt("brief", jwt)).hasMessageContaining("cannot use the provider brief");
+      assertThat(client.listAll(Api.listTokens())).isNotEmpty();
+
+      api.cluster.execute(LoginApi.deleteProvider("brief"));
+
+      assertThatThrownBy(() -> client.listAll(Api.listTokens())).hasMessageContaining("token");
+    }
+  }
+
+  @Test
+  void subjectKeepsOnlyItsNewestTokens() throws Exception {
+    String jwt = signJwt(createClaims("b").subject("loop").claim("email", null));
+    for (int count = 0; count < 260; count++) {
+      exchangeJwt("sso", jwt);
+    }
+
+    assertThat(api.cluster.execute(Api.listTokens().withPage(1000, null)).items())
+        .filteredOn(token -> token.name().startsWith("sso:loop:"))
+        .hasSize(256);
+  }
+}
