@@ -138,7 +138,9 @@ class SensitiveValuesTest {
         searchRoutes(token, List.of("GET", "PUT", "POST", "DELETE"), MARKS);
 
     statusesByOperation.forEach((operation, statuses) -> {
-      if (operation.path("description").asString("").contains("read role")) {
+      // Only the token of a login can log out.
+      if (operation.path("description").asString("").contains("read role")
+          && !operation.get("operationId").asString().equals("logOut")) {
         assertThat(statuses).as("statuses of %s", operation.get("operationId")).contains(200);
       }
     });

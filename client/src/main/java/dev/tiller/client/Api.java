@@ -1,5 +1,6 @@
 package dev.tiller.client;
 
+import dev.tiller.client.model.SigningKeyRequest;
 import static dev.tiller.client.ApiRequest.encodeComponent;
 
 import dev.tiller.client.json.ApiJson;
@@ -422,6 +423,10 @@ public final class Api {
       String name, TokenRole role, @Nullable Instant expiresAt, @Nullable List<String> namespaces) {
     return createToken(
         new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret(), namespaces));
+  }
+
+  public static ApiRequest<Acknowledgement> rotateSigningKey(SigningKeyRequest request) {
+    return createWrite("POST", CLUSTER_PATH + "/signing-keys", request, Acknowledgement.class);
   }
 
   public static ApiRequest<CreatedToken> createToken(TokenRequest token) {

@@ -223,6 +223,12 @@ public final class ClusterCommands {
         "Wrote %d bytes to %s".formatted(backup.length, file));
   }
 
+  @Command(name = "rotate-signing-key", description = "Create the first or a new key for the JWTs of tasks.")
+  void rotateSigningKey(@Mixin SigningKeyOptions options, @Mixin ClientOptions client, @Mixin Output output) {
+    output.printMessage(
+        client.execute(Api.rotateSigningKey(options.createRequest())), "The new key is published");
+  }
+
   @Command(
       name = "recover",
       description = "Restore the quorum of a cluster that waits. Run it on a stopped server.")

@@ -217,7 +217,18 @@ public record JobDefinition(
       @Nullable Boolean executable,
       @Nullable String template,
       @Nullable String onChange,
-      @Nullable Boolean env) {
+      @Nullable Boolean env,
+      @Nullable Identity identity) {
+    public InlineFile(
+        @Nullable String path,
+        @Nullable String content,
+        @Nullable Boolean executable,
+        @Nullable String template,
+        @Nullable String onChange,
+        @Nullable Boolean env) {
+      this(path, content, executable, template, onChange, env, null);
+    }
+
     public InlineFile(
         @Nullable String path,
         @Nullable String content,
@@ -232,6 +243,9 @@ public record JobDefinition(
       this(path, content, executable, null, null);
     }
   }
+
+  /** A JWT for {@code audience} that says which task has it. It is renewed after half of {@code ttl}. */
+  public record Identity(@Nullable String audience, @Nullable String ttl) {}
 
   /** How the worker tests a task. {@code port} names one of {@link Resources#ports}. */
   public record HealthCheck(

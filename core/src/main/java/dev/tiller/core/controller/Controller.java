@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.controller.commands.SigningKeyCommands;
 import dev.tiller.core.controller.commands.IdentityProviders;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.controller.commands.Admission;
@@ -285,6 +286,7 @@ public final class Controller {
           IdentityProviders.putProvider(proposed, command.getPutIdentityProvider());
       case DELETE_IDENTITY_PROVIDER ->
           IdentityProviders.deleteProvider(proposed, command.getDeleteIdentityProvider());
+      case ROTATE_SIGNING_KEY -> SigningKeyCommands.rotateKey(proposed, command.getRotateSigningKey());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(proposed, command.getRevokeToken());
       case RECORD_INCIDENT -> {
         proposed.recordIncident(command.getRecordIncident());

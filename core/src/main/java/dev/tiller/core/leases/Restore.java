@@ -40,8 +40,8 @@ public final class Restore {
             .setRepair(true)
             .addAllPutTokens(tokens)
             .setClusterInfo(
-                info.clearMembers().addAllMembers(members).clearEpoch().clearNamespaceRemovals().clearIdentityProviders());
-    // A token that was revoked after the backup must not come back, and neither must a rule.
+                info.clearMembers().addAllMembers(members).clearEpoch().clearNamespaceRemovals().clearIdentityProviders().clearIdentityIssuer().clearSigningKeys());
+    // A token that was revoked after the backup must not come back, and neither must a rule or a key.
     for (Token old : state.getStoredTokens()) {
       if (tokens.stream().noneMatch(token -> token.getHash().equals(old.getHash()))) {
         transaction.addDeletedTokenHashes(old.getHash());

@@ -1,5 +1,6 @@
 package dev.tiller.server.http;
 
+import dev.tiller.server.http.endpoints.IdentityEndpoints;
 import dev.tiller.server.http.endpoints.LoginEndpoints;
 import dev.tiller.server.http.endpoints.ProviderEndpoints;
 import com.google.common.collect.ImmutableList;
@@ -185,6 +186,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(secrets.createRoutes());
     routes.addAll(TokenEndpoints.createRoutes());
     routes.addAll(ProviderEndpoints.createRoutes());
+    routes.addAll(new IdentityEndpoints(node, keyFile).createRoutes());
     routes.addAll(new LoginEndpoints(node, keyFile).createRoutes());
     routes.addAll(NamespaceEndpoints.createRoutes());
     routes.addAll(AuditEndpoints.createRoutes());

@@ -68,14 +68,18 @@ final class InputRenderer {
 
   /** Returns null only if {@code small}, and the inputs take more bytes or work than small ones. */
   @Nullable Rendering renderInputs(
-      ClusterState state, String namespace, TaskTemplate task, boolean small, long nowNanos) {
+      ClusterState state, String namespace, TaskTemplate task, TaskIdentity identity, boolean small, long nowNanos) {
     List<InlineFile> files = task.getFilesList().stream().filter(InlineFile::getTemplate).toList();
     if (small && files.stream().mapToInt(InlineFile::getSerializedSize).sum() > SMALL_BYTES) {
       return null;
     }
     var run = new Run(state, namespace, small, nowNanos);
     for (InlineFile file : files) {
-      run.addPart("template " + file.getPath(), () -> run.addFile(file));
+      if (file.hasIdentity()) {
+        run.addPart("identity " + file.getPath(), () -> run.addIdentity(file, identity));
+      } else {
+        run.addPart("template " + file.getPath(), () -> run.addFile(file));
+      }
     }
     for (SecretVariable variable : task.getSecretsList()) {
       run.addPart("variable " + variable.getName(), () -> run.addVariable(variable));
@@ -192,6 +196,15 @@ final class InputRenderer {
       inputs.addFiles(
           file.toBuilder()
               .setContentBytes(contentsByHash.asMap().computeIfAbsent(hash, _ -> content)));
+    }
+
+    void addIdentity(InlineFile file, TaskIdentity identity) {
+      String token = identity.tokensByPath().get(file.getPath());
+      if (token == null) {
+        throw new IllegalArgumentException(identity.error());
+      }
+      digest.putUnencodedChars(token);
+      inputs.addFiles(file.toBuilder().setContent(token));
     }
 
     private void addSourceDigest(String key, ByteString sourceDigest) {

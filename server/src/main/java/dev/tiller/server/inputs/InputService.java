@@ -35,6 +35,7 @@ public final class InputService {
   private final Executor executor;
   private final ServerNode node;
   private final StaleTasks staleTasks;
+  private final NodeLeases leases;
   private final InputSubscriptions subscriptions;
   private final DownloadSync downloads;
   private final CoalescedTask downloadTask;
@@ -50,9 +51,10 @@ public final class InputService {
     this.node = node;
     this.staleTasks = new StaleTasks(node);
     this.sendTask = new CoalescedTask(executor, this::sendInputs);
+    this.leases = new NodeLeases(node);
     this.subscriptions =
         new InputSubscriptions(
-            this::executeAndSend, node.getShares(), keyFile, node.getShares().clock().getAsLong());
+            this::executeAndSend, node.getShares(), keyFile, leases, node.getShares().clock().getAsLong());
     this.downloads = new DownloadSync(executor, node, keyFile);
     this.downloadTask = new CoalescedTask(executor, downloads::synchronizeWorkers);
     this.requestTask = new CoalescedTask(executor, this::answerRequests);
@@ -103,6 +105,7 @@ public final class InputService {
   }
 
   private void queueChanges() {
+    leases.refreshAges();
     answerRequests();
     long nowNanos = node.getShares().clock().getAsLong();
     staleTasks.restartJobs(subscriptions, nowNanos);

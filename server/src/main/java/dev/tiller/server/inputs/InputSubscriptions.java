@@ -61,7 +61,11 @@ final class InputSubscriptions {
   private static final long KEY_RETRY_NANOS = 1_000_000_000;
   private static final long SWEEP_INTERVAL_NANOS = 5_000_000_000L;
 
-  private record Revision(String jobName, long revision) {}
+  /** A signature takes as long as rendering and sending this many bytes. */
+  private static final int BYTES_PER_SIGNATURE = 32 << 10;
+
+  /** {@code taskId} is 0, unless each task has its own inputs because they hold its identity. */
+  private record Revision(String jobName, long revision, long taskId) {}
 
   /** The subscriptions to one revision. */
   private static final class Group {
@@ -79,6 +83,7 @@ final class InputSubscriptions {
     final SequencedSet<Subscription> outdated = new LinkedHashSet<>(0);
     boolean invalidated;
     long nextUpdateNanos;
+    TaskIdentity identity = TaskIdentity.NONE;
 
     Group(Revision revision, long nowNanos) {
       this.revision = revision;
@@ -109,6 +114,7 @@ final class InputSubscriptions {
   private final DeltaEncoder deltaEncoder = new DeltaEncoder();
   private final SecretCache secrets;
   private final InputRenderer renderer;
+  private final IdentitySigner signer;
   private final SendQueue<Subscription> smallQueue;
   private final SendQueue<Subscription> largeQueue;
   private final Map<Revision, Group> groups = new HashMap<>();
@@ -126,9 +132,10 @@ final class InputSubscriptions {
 
   /** After each task that it gives to {@code executor}, {@link #sendInputs} may have work. */
   InputSubscriptions(
-      Executor executor, ShareContext shares, SecretsKeyFile keyFile, long nowNanos) {
+      Executor executor, ShareContext shares, SecretsKeyFile keyFile, IdentitySigner.Environment environment, long nowNanos) {
     this.secrets = new SecretCache(keyFile);
     this.renderer = new InputRenderer(secrets, services, exports);
+    this.signer = new IdentitySigner(secrets, environment);
     this.smallQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_SMALL_BYTES, nowNanos);
     this.largeQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_LARGE_BYTES, nowNanos);
     this.nowNanos = nowNanos;
@@ -151,7 +158,7 @@ final class InputSubscriptions {
       }
       Group group =
           groups.computeIfAbsent(
-              new Revision(assigned.jobName(), task.getRevision()),
+              getRevision(assigned.jobName(), task),
               revision -> new Group(revision, nowNanos));
       Subscription subscription =
           group.subscriptions.computeIfAbsent(connection, _ -> new Subscription(group, connection));
@@ -165,9 +172,16 @@ final class InputSubscriptions {
     }
   }
 
-  /** Returns the job's version when the inputs of {@code revision} last changed here, or 0. */
-  long getChangeVersion(String jobName, long revision) {
-    Group group = groups.get(new Revision(jobName, revision));
+  private Revision getRevision(String jobName, Task task) {
+    JobState job = state.findJob(jobName);
+    JobVersion version = job == null ? null : job.findRevision(task.getRevision());
+    boolean hasIdentity = version != null && version.getSpec().getTask().getHasIdentity();
+    return new Revision(jobName, task.getRevision(), hasIdentity ? task.getId() : 0);
+  }
+
+  /** Returns the job's version when the inputs of {@code task} last changed here, or 0. */
+  long getChangeVersion(String jobName, Task task) {
+    Group group = groups.get(getRevision(jobName, task));
     return group == null ? 0 : group.changeVersion;
   }
 
@@ -197,11 +211,31 @@ final class InputSubscriptions {
     invalidateGroups(changedHashes);
     boolean retriesKey = nowNanos - keyRetriedNanos >= KEY_RETRY_NANOS;
     keyRetriedNanos = retriesKey ? nowNanos : keyRetriedNanos;
+    String origin = signer.getOrigin(state);
+    long wallMillis = signer.readWallMillis();
     for (Group group : groups.values()) {
       if (retriesKey && group.awaitsKey) {
         invalidateGroup(group);
       }
+      group.invalidated |= needsSignature(group, origin, wallMillis);
       queueUpdates(group);
+    }
+  }
+
+  private static boolean needsSignature(Group group, String origin, long wallMillis) {
+    return group.revision.taskId() != 0
+        && (wallMillis >= group.identity.renewAtMillis() || !origin.equals(group.identity.origin()));
+  }
+
+  /** Without a lease a task keeps the JWTs that it has, and the timer queues it again. */
+  private void renewIdentity(Subscription subscription, JobVersion version) {
+    Group group = subscription.group;
+    AssignedSlot assigned = findSlot(subscription.connection, group.revision.taskId());
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), group.revision.taskId());
+    if (assigned != null && task != null && signer.isLeased(state, task)) {
+      group.identity = signer.signTokens(state, assigned, task, state.unpackTemplate(version.getSpec().getTask()));
+      renderings.invalidate(group);
+      largeQueue.chargeBytes(group.namespace, BYTES_PER_SIGNATURE * group.identity.tokensByPath().size());
     }
   }
 
@@ -244,6 +278,13 @@ final class InputSubscriptions {
     if (subscription.taskIds.isEmpty() || version == null) {
       return true;
     }
+    if (group.revision.taskId() != 0
+        && needsSignature(group, signer.getOrigin(state), signer.readWallMillis())) {
+      renewIdentity(subscription, version);
+      if (group.identity.equals(TaskIdentity.NONE)) {
+        return true;
+      }
+    }
     Rendering rendering = getRendering(group, version, small);
     if (rendering == null || (small && group.byteCount > InputRenderer.SMALL_BYTES)) {
       queueSubscription(largeQueue, subscription);
@@ -279,6 +320,7 @@ final class InputSubscriptions {
               state,
               group.namespace,
               state.unpackTemplate(version.getSpec().getTask()),
+              group.identity,
               small,
               nowNanos);
       if (rendering != null) {
@@ -300,7 +342,8 @@ final class InputSubscriptions {
   }
 
   private void queueSubscription(Subscription subscription) {
-    boolean large = subscription.group.byteCount > InputRenderer.SMALL_BYTES;
+    // Signatures go with the large inputs, so that the small ones of other jobs wait for none.
+    boolean large = subscription.group.byteCount > InputRenderer.SMALL_BYTES || subscription.group.revision.taskId() != 0;
     queueSubscription(large ? largeQueue : smallQueue, subscription);
   }
 

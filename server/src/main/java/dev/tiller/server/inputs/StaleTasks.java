@@ -99,7 +99,7 @@ final class StaleTasks {
         && newestTask.getRevision() == job.getCurrentVersion().getRevision()
         && job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
         && !hasRevertedRestart(
-            job, subscriptions.getChangeVersion(job.name(), newestTask.getRevision()));
+            job, subscriptions.getChangeVersion(job.name(), newestTask));
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.tiller.server.jobspec;
 
+import com.google.common.base.Strings;
+import dev.tiller.core.model.IdentityRequest;
+import dev.tiller.core.model.SigningKeys;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 
 import dev.tiller.client.json.InvalidFieldException;
@@ -51,7 +54,9 @@ final class InputParser {
   /** Returns the file without its path and mode. */
   static InlineFile.Builder parseContent(
       String field, JobDefinition.InlineFile file, boolean batch) {
-    if (file.template() == null) {
+    if (file.identity() != null) {
+      return parseIdentity(field, file, file.identity());
+    } else if (file.template() == null) {
       Fields.requireAbsent(field + ".on_change", file.onChange(), "requires a template");
       return InlineFile.newBuilder()
           .setContentBytes(
@@ -83,6 +88,27 @@ final class InputParser {
               + " another namespace would restart this job");
     }
     return InlineFile.newBuilder().setTemplate(true).setContent(text).setOnChange(action);
+  }
+
+  private static InlineFile.Builder parseIdentity(
+      String field, JobDefinition.InlineFile file, JobDefinition.Identity identity) {
+    String conflict = "cannot be combined with identity";
+    Fields.requireAbsent(field + ".content", file.content(), conflict);
+    Fields.requireAbsent(field + ".template", file.template(), conflict);
+    Fields.requireAbsent(field + ".env", Boolean.TRUE.equals(file.env()) ? file.env() : null, conflict);
+    String action = parseAction(field + ".on_change", Objects.requireNonNullElse(file.onChange(), "none"));
+    if (action.equals(FileTemplate.RESTART_ACTION)) {
+      throw new InvalidFieldException(field + ".on_change", "must be a signal or none for an identity");
+    }
+    String audienceField = field + ".identity.audience";
+    String audience = Fields.parseText(audienceField, Fields.requirePresent(audienceField, Strings.emptyToNull(identity.audience())), 256);
+    long ttlMillis =
+        Units.parseDuration(
+            field + ".identity.ttl", identity.ttl(), SigningKeys.MAX_TTL_MILLIS, 10 * Units.SECOND, SigningKeys.MAX_TTL_MILLIS);
+    return InlineFile.newBuilder()
+        .setTemplate(true)
+        .setOnChange(action)
+        .setIdentity(IdentityRequest.newBuilder().setAudience(audience).setTtlMs((int) ttlMillis));
   }
 
   /** Refuses a file that can never be current, because each restart would change it. */

@@ -146,9 +146,12 @@ public final class JobSpecFormatter {
         file.getPath(),
         file.getTemplate() ? null : file.getContent(),
         file.getExecutable(),
-        file.getTemplate() ? file.getContent() : null,
+        file.getTemplate() && !file.hasIdentity() ? file.getContent() : null,
         file.getTemplate() ? file.getOnChange() : null,
-        file.getEnv() ? true : null);
+        file.getEnv() ? true : null,
+        file.hasIdentity()
+            ? new JobDefinition.Identity(file.getIdentity().getAudience(), formatDuration(file.getIdentity().getTtlMs()))
+            : null);
   }
 
   private static Map<String, String> formatSecrets(List<SecretVariable> secrets) {

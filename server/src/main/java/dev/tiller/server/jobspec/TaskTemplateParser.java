@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class TaskTemplateParser {
   static final int MAX_VARIABLE_COUNT = 256;
 
+  private static final int MAX_IDENTITY_COUNT = 4;
   private static final int MAX_ARGUMENT_BYTES = 64 << 10;
   private static final Set<String> RESERVED_VARIABLES =
       Set.of("TILLER_JOB", "TILLER_SLOT", "TILLER_WORKER", "TILLER_FENCING_TOKEN");
@@ -67,6 +68,14 @@ public final class TaskTemplateParser {
             .setStopTimeoutMs(
                 (int) parseDuration("stop_timeout", job.stopTimeout(), 10 * SECOND, 0, HOUR))
             .setTimeoutMs(parseDuration("timeout", job.timeout(), 0, 0, 365 * DAY));
+    int identityCount = 0;
+    for (int index = 0; index < task.getFilesCount(); index++) {
+      identityCount += task.getFiles(index).hasIdentity() ? 1 : 0;
+    }
+    if (identityCount > MAX_IDENTITY_COUNT) {
+      throw new InvalidFieldException("files", "at most %d can have an identity".formatted(MAX_IDENTITY_COUNT));
+    }
+    task.setHasIdentity(identityCount > 0);
     RuntimeFields.parseFields(job, task);
     VolumeFields.parseVolumes(job, task);
     MountFields.checkConflicts(task);

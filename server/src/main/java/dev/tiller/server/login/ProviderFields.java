@@ -101,7 +101,7 @@ public final class ProviderFields {
             Fields.parseName("client_secret", Namespaces.getLocalName(name)));
   }
 
-  private static String parseIssuer(String issuer) {
+  public static String parseIssuer(String issuer) {
     try {
       if (isSecure(new URI(parseText("issuer", issuer, "")))) {
         return issuer;

@@ -119,7 +119,7 @@ class ApiSecurityTest {
     }
 
     assertThat(openPaths)
-        .containsExactlyInAnyOrder("/health/live", "/health/ready", "/openapi.json", "/v1/login", "/v1/login", "/v1/login/start");
+        .containsExactlyInAnyOrder("/health/live", "/health/ready", "/openapi.json", "/v1/login", "/v1/login", "/v1/login/start", "/.well-known/openid-configuration", "/.well-known/jwks.json");
   }
 
   @Test

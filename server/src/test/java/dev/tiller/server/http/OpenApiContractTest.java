@@ -147,6 +147,7 @@ class OpenApiContractTest {
         "{\"name\": \"ci\", \"role\": \"deploy\", \"expires_at\": \"2099-01-01T00:00:00Z\"}",
         200);
     callOperation("revokeToken", "ci", null, 200);
+    callIdentityOperations();
     callOperation(
         "addServer",
         "",
@@ -167,6 +168,27 @@ class OpenApiContractTest {
     callReleaseOperations();
 
     assertThat(calledIds).containsExactlyInAnyOrderElementsOf(operations.keySet());
+  }
+
+  private void callIdentityOperations() {
+    callOperation(
+        "putProvider",
+        "sso",
+        """
+        {"issuer": "%s/absent", "client_id": "tiller",
+         "rules": [{"claims": {"groups": "a"}, "role": "read", "permissions": ["scale"]}]}
+        """
+            .formatted(api.getUrl(1)),
+        200);
+    callOperation("listProviders", "", null, 200);
+    callOperation("getLoginOptions", "", null, 200);
+    callOperation("startLogin", "", "{\"provider\": \"sso\"}", 502);
+    callOperation("finishLogin", "", "{\"provider\": \"other\", \"jwt\": \"a\"}", 404);
+    callOperation("logOut", "", null, 409);
+    callOperation("deleteProvider", "sso", null, 200);
+    callOperation("rotateSigningKey", "", "{\"issuer\": \"https://example.com\"}", 200);
+    callOperation("getIssuer", "", null, 200);
+    callOperation("getSigningKeys", "", null, 200);
   }
 
   private void callReleaseOperations() {

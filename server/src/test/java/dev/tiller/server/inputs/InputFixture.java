@@ -106,6 +106,7 @@ final class InputFixture {
   final SecretsKey key = SecretsKey.generateKey();
   final Map<String, Integer> weightsByNamespace = new HashMap<>();
   InputSubscriptions subscriptions;
+  boolean areTasksLeased = true;
   private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final Controller controller;
   private final List<Evaluation> evaluations = new ArrayList<>();
@@ -150,6 +151,17 @@ final class InputFixture {
                 new ShareMeters(),
                 this::getNowNanos),
             new SecretsKeyFile(1, keyPath),
+            new IdentitySigner.Environment() {
+              @Override
+              public long readWallMillis() {
+                return nowMillis;
+              }
+
+              @Override
+              public boolean isLeased(ClusterState state, Task task) {
+                return areTasksLeased;
+              }
+            },
             getNowNanos());
   }
 

@@ -20,7 +20,7 @@ public final class LeaseEnds {
   }
 
   /** Rounds up to a second. Ages are lower bounds, so the lease does not last longer. */
-  Instant estimateEnd(ClusterState state, Task task) {
+  public Instant estimateEnd(ClusterState state, Task task) {
     // Renewals may be missing from an earlier epoch.
     long sequence =
         Math.max(state.getRenewalSequence(task), state.getClusterInfo().getEpochSequence());
