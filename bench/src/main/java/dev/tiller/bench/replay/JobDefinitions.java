@@ -57,6 +57,10 @@ public final class JobDefinitions {
       files.add(
           new JobDefinition.InlineFile(TraceJob.RENDERED_FILE, null, null, template, "SIGHUP"));
     }
+    if (job.identity()) {
+      var identity = new JobDefinition.Identity("benchmark", null);
+      files.add(new JobDefinition.InlineFile("identity.jwt", null, null, null, null, null, identity));
+    }
     JobType type = JobType.valueOf(job.type().name());
     return JobDefinition.builder(job.id())
         .type(type)

@@ -1,5 +1,6 @@
 package dev.tiller.bench.replay;
 
+import dev.tiller.client.model.SigningKeyRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -65,6 +66,9 @@ final class Tenants {
           Api.putNamespace(
               configuration.resolveNamespace(null),
               new NamespaceDefinition(null, null, configuration.weight())));
+    }
+    if (jobs.stream().anyMatch(TraceJob::identity)) {
+      admin.execute(Api.rotateSigningKey(new SigningKeyRequest("https://tiller.invalid", null, null, true)));
     }
     jobs.stream()
         .filter(job -> job.secret() != null)

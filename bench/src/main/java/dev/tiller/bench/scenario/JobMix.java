@@ -8,6 +8,8 @@ public enum JobMix {
   TINY,
   /** Jobs as users write them. */
   MIXED,
+  /** Mixed jobs, each of whose tasks gets a JWT. */
+  IDENTITY,
   /** Mixed jobs and batch jobs, at the size and the rate of the next fleet. */
   TARGET;
 

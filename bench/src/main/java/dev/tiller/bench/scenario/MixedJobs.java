@@ -52,6 +52,7 @@ final class MixedJobs {
             jobs == JobMix.TARGET ? drawSkewedSpecBytes(random) : random.nextInt(1_000, 10_001))
         .ports(random.nextBoolean() ? List.of("http") : List.of("http", "metrics"))
         .secret(percentile < 5 ? "secret-" + random.nextInt(SECRET_COUNT) : null)
+        .identity(jobs == JobMix.IDENTITY)
         .renders(percentile >= 95 ? RENDERED_JOB : null)
         .build();
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     maxUnavailable}
  * @param secret the name of a secret that the tasks get as a variable
  * @param renders the id of a job whose addresses the tasks get in a template
+ * @param identity the tasks get a JWT
  * @param condition names the separate figures in which the job counts; absent for the main figures
  */
 public record TraceJob(
@@ -50,6 +51,7 @@ public record TraceJob(
     @JsonInclude(Include.NON_DEFAULT) boolean gang,
     @Nullable String secret,
     @Nullable String renders,
+    @JsonInclude(Include.NON_DEFAULT) boolean identity,
     @Nullable String condition) {
   /** Carries the revision to the tasks, whose workers report it. */
   public static final String REVISION_VARIABLE = "TILLER_BENCH_REVISION";
@@ -105,6 +107,7 @@ public record TraceJob(
         .gang(gang)
         .secret(secret)
         .renders(renders)
+        .identity(identity)
         .condition(condition);
   }
 
@@ -126,6 +129,7 @@ public record TraceJob(
         && exitCode == other.exitCode
         && specBytes == other.specBytes
         && leaseMs == other.leaseMs
+        && identity == other.identity
         && datacenters.equals(other.datacenters)
         && constraints.equals(other.constraints)
         && ports.equals(other.ports)

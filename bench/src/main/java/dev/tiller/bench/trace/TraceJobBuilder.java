@@ -30,6 +30,7 @@ public final class TraceJobBuilder {
   private boolean gang;
   private @Nullable String secret;
   private @Nullable String renders;
+  private boolean identity;
   private @Nullable String condition;
 
   TraceJobBuilder(String id, int cpu, int memoryMb) {
@@ -138,6 +139,11 @@ public final class TraceJobBuilder {
     return this;
   }
 
+  public TraceJobBuilder identity(boolean identity) {
+    this.identity = identity;
+    return this;
+  }
+
   public TraceJobBuilder renders(@Nullable String renders) {
     this.renders = renders;
     return this;
@@ -174,6 +180,7 @@ public final class TraceJobBuilder {
         gang,
         secret,
         renders,
+        identity,
         condition);
   }
 }
