@@ -20,6 +20,7 @@ class IdentityInputsTest {
   @BeforeEach
   void createJob(@TempDir Path directory) throws Exception {
     fixture = new InputFixture(directory);
+    fixture.raiseFeatureLevel();
     fixture.registerWorker("w");
     String jwk = new ECKeyGenerator(Curve.P_256).algorithm(JWSAlgorithm.ES256).generate().toJSONString();
     SigningKey.Builder key = SigningKey.newBuilder().setId("k").setPrivateJwk(fixture.key.encryptSecret("k", jwk));

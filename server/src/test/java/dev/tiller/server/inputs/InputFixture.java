@@ -141,6 +141,10 @@ final class InputFixture {
     replaceServer();
   }
 
+  void raiseFeatureLevel() {
+    controller.recordClusterInfo(getState().getClusterInfo().getMembersList(), 4);
+  }
+
   /** Starts again without anything that the previous server has seen. */
   void replaceServer() {
     subscriptions =

@@ -105,10 +105,9 @@ public final class LoginEndpoints {
             (provider, client, secret) -> {
               JsonNode claims = readClaims(request, client, secret);
               return claims == null
-                  ? CompletableFuture.completedFuture(new LoginResult(null, null))
-                  : issueToken(provider, claims, request);
-            })
-        .thenCompose(result -> result);
+                  ? new LoginResult(null, null)
+                  : issueToken(provider, claims, request).join();
+            });
   }
 
   private static @Nullable JsonNode readClaims(LoginRequest request, OidcClient client, @Nullable String clientSecret)
