@@ -1,5 +1,6 @@
 package dev.tiller.cli;
 
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,7 @@ class PermissionExamplesTest {
   @Test
   void autoscalerFollowsTheQueue() throws Exception {
     var length = new AtomicInteger(350);
-    HttpServer queue = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer queue = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     queue.createContext(
         "/",
         exchange -> {

@@ -36,8 +36,8 @@ class SingleSignOnTest {
         client_id: tiller
         client_secret: default/client
         rules: [{claims: {groups: routing}, role: deploy, namespaces: [routing]}]
-        """;
-    admin.runSuccessfully("provider", "put", admin.writeFile("company.yaml", provider.formatted(keycloak.issuer)));
+        """.formatted(keycloak.issuer);
+    admin.runSuccessfully("provider", "put", admin.writeFile("company.yaml", provider));
     String environment = Files.readString(cluster.dataDirectory.resolve("env"));
     address = findText(environment, "(http://[0-9.:]+)");
     String personal = "unset TILLER_TOKEN\nexport BROWSER=true XDG_CONFIG_HOME='%s'\n".formatted(directory);

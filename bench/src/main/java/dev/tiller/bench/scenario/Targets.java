@@ -108,7 +108,7 @@ public final class Targets {
     List<Target> ownTargets = listScenarioTargets(scenario, configuration);
     return switch (benchmark.jobs()) {
       case TINY -> ownTargets;
-      case MIXED ->
+      case MIXED, IDENTITY ->
           switch (scenario) {
             case WAVE ->
                 List.of(atMost(P99, 25), atMost(MAX, 250), atMost("server_cpu_s_per_1000", 1.2));

@@ -1,5 +1,6 @@
 package dev.tiller.cli.login;
 
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.oauth2.sdk.AuthorizationResponse;
@@ -27,7 +28,7 @@ final class RedirectListener implements AutoCloseable {
 
   RedirectListener(int port) throws IOException {
     try {
-      server = HttpServer.create(new InetSocketAddress(HOST, port), 0);
+      server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0);
     } catch (BindException _) {
       throw new CommandException("port %d of %s is in use; pass --port or --device".formatted(port, HOST));
     }

@@ -1,5 +1,6 @@
 package dev.tiller.server.http;
 
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LoginApiTest {
   private static final String PROVIDER =
       """
-      {"issuer": "%s", "client_id": "tiller", "audience": "production", "rules": [
+      {"issuer": "ISSUER", "client_id": "tiller", "audience": "production", "rules": [
         {"claims": {"groups": "debug"}, "role": "read", "namespaces": ["a"], "permissions": ["exec"]},
         {"claims": {"groups": "staff"}, "role": "read", "namespaces": ["b"]},
         {"claims": {"groups": "a", "/git/ref": "main"}, "role": "deploy", "namespaces": ["a"]},
@@ -61,7 +62,7 @@ class LoginApiTest {
   static void startServers(@TempDir Path directory) throws Exception {
     api = new ApiFixture(directory, 3);
     key = new RSAKeyGenerator(2048).keyID("k").generate();
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     issuer = "http://127.0.0.1:" + server.getAddress().getPort();
     serveJson(
         "/.well-known/openid-configuration",
@@ -89,7 +90,7 @@ class LoginApiTest {
   }
 
   private static void putProvider(String name, String url) {
-    var response = api.sendRequest("PUT", "/v1/providers/" + name, PROVIDER.formatted(url));
+    var response = api.sendRequest("PUT", "/v1/providers/" + name, PROVIDER.replace("ISSUER", url));
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
   }
 
