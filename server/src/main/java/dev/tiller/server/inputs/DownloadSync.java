@@ -234,6 +234,7 @@ final class DownloadSync {
                     state,
                     Namespaces.getNamespace(revision.jobName()),
                     TaskTemplate.newBuilder().setRegistrySecret(task.getRegistrySecret()).build(),
+                    TaskIdentity.NONE,
                     /* small= */ false,
                     nowNanos))
             .inputs();
