@@ -149,6 +149,23 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>org.openrewrite</groupId>
+        <artifactId>rewrite-hcl</artifactId>
+        <version>8.90.3</version>
+        <!-- Only its ANTLR grammar is used, because its syntax tree has no line numbers. -->
+        <exclusions>
+          <exclusion>
+            <groupId>*</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>org.antlr</groupId>
+        <artifactId>antlr4-runtime</artifactId>
+        <version>4.13.2</version>
+      </dependency>
+      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>

@@ -117,6 +117,11 @@ public final class JobCommands {
         output);
   }
 
+  @Command(name = "import", description = "Convert Nomad job files to Tiller's. It needs no cluster.")
+  int importJobs(@Mixin ImportCommand command) {
+    return command.importFiles();
+  }
+
   @Command(name = "status", description = "Show a job, why it waits, and its tasks.")
   void printStatus(
       @Parameters(paramLabel = "JOB") String name,

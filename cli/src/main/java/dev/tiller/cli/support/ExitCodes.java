@@ -15,6 +15,9 @@ public final class ExitCodes {
   /** A dry run has found changes, all of which would be accepted. */
   public static final int CHANGES = 5;
 
+  /** An import has written jobs that lack a construct of their source. */
+  public static final int INCOMPLETE = 6;
+
   /** The reader of standard output has exited. A shell gives SIGPIPE this status. */
   public static final int BROKEN_PIPE = 141;
 

@@ -30,6 +30,10 @@ public final class Labels {
     return labels.keySet().stream().sorted().map(key -> parseLabel(key, labels.get(key))).toList();
   }
 
+  public static boolean isValid(String key, String value) {
+    return KEY_PATTERN.matcher(key).matches() && VALUE_PATTERN.matcher(value).matches();
+  }
+
   private static Label parseLabel(String key, @Nullable String value) {
     String field = appendField("labels", key);
     return Label.newBuilder()

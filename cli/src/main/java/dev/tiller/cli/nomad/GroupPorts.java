@@ -1,0 +1,118 @@
+package dev.tiller.cli.nomad;
+
+import dev.tiller.cli.nomad.syntax.Block;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The ports of a group and of its tasks. */
+final class GroupPorts {
+  private static final int FIRST_UNPRIVILEGED_PORT = 1024;
+  private static final int FIRST_CHOSEN_PORT = 18_000;
+
+  /** 0 stands for an absent number. */
+  private record Port(int staticPort, int taskPort) {}
+
+  private final Map<String, Port> portsByName = new LinkedHashMap<>();
+  private final boolean mapsPorts;
+
+  GroupPorts(NomadGroup group, Findings findings) {
+    List<Block> networks = new ArrayList<>(group.group().listBlocks("network"));
+    Map<String, Integer> mappedPorts = new LinkedHashMap<>();
+    boolean usesHostNetwork = !NomadGroup.isContainer(group.getMainTask());
+    for (Block task : group.tasks()) {
+      networks.addAll(task.getBlock("resources").listBlocks("network"));
+      Block config = task.getBlock("config");
+      var _ = config.listTexts("ports");
+      Block portMap = config.getBlock("port_map");
+      portMap.getTexts().keySet().forEach(label -> mappedPorts.put(label, portMap.getInteger(label, 0)));
+      String mode = config.getText("network_mode", "bridge");
+      usesHostNetwork |= mode.equals("host");
+      if (!List.of("host", "bridge").contains(mode)) {
+        findings.addUnsupported(
+            config.getLine("network_mode"), "network_mode %s: Tiller has no container networks", mode);
+      }
+    }
+    mapsPorts = !usesHostNetwork;
+    for (Block network : networks) {
+      String mode = network.getText("mode", "host");
+      if (!List.of("host", "bridge").contains(mode)) {
+        findings.addUnsupported(network.getLine("mode"), "network mode %s: Tiller has no CNI", mode);
+      }
+      for (Block port : network.listBlocks("port")) {
+        int staticPort = port.getInteger("static", 0);
+        int taskPort = Math.max(0, port.getInteger("to", mappedPorts.getOrDefault(port.getLabel(), 0)));
+        if (!mapsPorts && taskPort != 0 && taskPort != staticPort) {
+          if (mode.equals("bridge")) {
+            findings.addUnsupported(port.getLine("to"), "port.to requires a container's own network");
+          } else {
+            findings.addNote(port.getLine("to"), "port.to has no effect on the worker's network");
+          }
+        }
+        // A container on the worker's network cannot listen on a privileged port.
+        if (taskPort == 0 && staticPort < FIRST_UNPRIVILEGED_PORT) {
+          taskPort = staticPort;
+        }
+        portsByName.put(toName(port.getLabel()), new Port(staticPort, mapsPorts ? taskPort : 0));
+      }
+    }
+  }
+
+  /** Returns the Tiller name of the port with Nomad's {@code label}. */
+  static String toName(String label) {
+    String name = label.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_]", "_");
+    return name.matches("[a-z].*") ? name : "p" + name;
+  }
+
+  /** Returns the name of the port that has this label or number, or null. */
+  @Nullable String findName(String labelOrNumber) {
+    if (portsByName.containsKey(toName(labelOrNumber))) {
+      return toName(labelOrNumber);
+    }
+    return portsByName.keySet().stream()
+        .filter(name -> labelOrNumber.equals(findFixedNumber(name, /* isInTask= */ true)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the port's number in the task or on the worker, or null if Tiller chooses it. */
+  @Nullable String findFixedNumber(String name, boolean isInTask) {
+    Port port = portsByName.getOrDefault(name, new Port(0, 0));
+    int number = isInTask && port.taskPort != 0 ? port.taskPort : port.staticPort;
+    return number == 0 ? null : Integer.toString(number);
+  }
+
+  /** Gives a container's dynamic port a fixed number inside the task, if that is possible. */
+  @Nullable String fixTaskNumber(String name) {
+    if (mapsPorts && findFixedNumber(name, /* isInTask= */ true) == null) {
+      int number =
+          IntStream.iterate(FIRST_CHOSEN_PORT, previous -> previous + 1)
+              .filter(candidate -> findName(Integer.toString(candidate)) == null)
+              .findFirst()
+              .orElseThrow();
+      portsByName.put(name, new Port(0, number));
+    }
+    return findFixedNumber(name, /* isInTask= */ true);
+  }
+
+  void writePorts(ObjectNode resources) {
+    portsByName.forEach((name, port) -> {
+      if (port.staticPort == 0 && port.taskPort == 0) {
+        resources.withArrayProperty("ports").add(name);
+        return;
+      }
+      ObjectNode output = resources.withArrayProperty("ports").addObject().put("name", name);
+      if (port.staticPort != 0) {
+        output.put("static", port.staticPort);
+      }
+      if (port.taskPort != 0) {
+        output.put("to", port.taskPort);
+      }
+    });
+  }
+}

@@ -1,0 +1,189 @@
+package dev.tiller.cli.nomad;
+
+import dev.tiller.cli.nomad.syntax.Block;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Expresses the variables that Nomad gives one task, as constants or as Tiller's variables. */
+final class TaskVariables {
+  private static final Pattern REFERENCE = Pattern.compile("\\$\\{\\s*([\\w.\\[\\]\"/-]+)\\s*}");
+  private static final Pattern NOMAD_NAME = Pattern.compile("(NOMAD_|attr\\.|meta\\.|node[.\\[]).*");
+  private static final Pattern PORT_VARIABLE =
+      Pattern.compile("NOMAD_(HOST_|ALLOC_)?(PORT|IP|ADDR)_(.+)");
+  private static final Pattern SCRIPT_VARIABLE = Pattern.compile("\\$\\{?(NOMAD_\\w+)");
+  private static final String ADDRESS = "${TILLER_WORKER_ADDRESS}";
+
+  private final NomadGroup group;
+  private final Block task;
+  private final GroupPorts ports;
+  private final Findings findings;
+
+  /** The variables that the task's scripts read under Nomad's names. */
+  private final Map<String, String> scriptVariables = new LinkedHashMap<>();
+
+  TaskVariables(NomadGroup group, Block task, GroupPorts ports, Findings findings) {
+    this.group = group;
+    this.task = task;
+    this.ports = ports;
+    this.findings = findings;
+  }
+
+  /** Returns the directory that stands for the task's "local" or "secrets", or the group's "alloc". */
+  String getDirectory(String name) {
+    if (name.equals("alloc")) {
+      return "${TILLER_TASK_DIR}/alloc";
+    }
+    return NomadGroup.isContainer(task) ? "/" + name : "${TILLER_TASK_DIR}/" + name;
+  }
+
+  /** Replaces Nomad's references in {@code text}, which Tiller expands when the task starts. */
+  String translate(String text, int line) {
+    String translated =
+        REFERENCE
+            .matcher(text)
+            .replaceAll(match -> {
+              String value = findValue(match.group(1));
+              if (value == null && NOMAD_NAME.matcher(match.group(1)).matches()) {
+                findings.addUnsupported(line, "%s has no value in Tiller", match.group());
+              }
+              return Matcher.quoteReplacement(value == null ? match.group() : value);
+            });
+    noteScript(translated, line);
+    return translated;
+  }
+
+  /** The same for a field in which Tiller expands nothing. */
+  String translateConstant(String text, int line) {
+    String translated =
+        REFERENCE
+            .matcher(translate(text, line))
+            .replaceAll(match ->
+                Matcher.quoteReplacement(getEnv().getOrDefault(match.group(1), match.group())));
+    if (translated.contains("${TILLER_")) {
+      findings.addUnsupported(line, "%s is known only when the task starts", text);
+    }
+    return translated;
+  }
+
+  /** Defines the variables of Nomad that {@code text} may read, if it is a script. */
+  void noteScript(String text, int line) {
+    SCRIPT_VARIABLE.matcher(text).results().forEach(match -> {
+      String value = findValue(match.group(1));
+      if (value != null) {
+        scriptVariables.put(match.group(1), value);
+      }
+    });
+    if (text.contains(".service.consul")) {
+      findings.addUnsupported(line, "a name in .service.consul: Tiller has no DNS; use a template");
+    }
+  }
+
+  Map<String, String> getScriptVariables() {
+    return scriptVariables;
+  }
+
+  Map<String, String> getEnv() {
+    return task.getBlock("env").getTexts();
+  }
+
+  /** Returns the metadata of the job, the group and the task. */
+  Map<String, String> getMeta() {
+    Map<String, String> meta = new LinkedHashMap<>();
+    Stream.of(group.job(), group.group(), task)
+        .forEach(block -> meta.putAll(block.getBlock("meta").getTexts()));
+    return meta;
+  }
+
+  /** Returns the name of the variable in which Tiller passes the dispatch parameter {@code key}. */
+  static String toParameterName(String key) {
+    return key.replaceAll("\\W", "_");
+  }
+
+  /** Returns the value of {@code name} if it is the same for every task, or else null. */
+  @Nullable String findConstant(String name) {
+    Matcher port = PORT_VARIABLE.matcher(name);
+    String portName = port.matches() && port.group(2).equals("PORT") ? ports.findName(port.group(3)) : null;
+    if (portName != null) {
+      return "HOST_".equals(port.group(1))
+          ? ports.findFixedNumber(portName, /* isInTask= */ false)
+          : ports.fixTaskNumber(portName);
+    }
+    String own = getEnv().get(name);
+    String value = own == null ? findValue(name) : translate(own, task.getLine());
+    // Such a task's directory is fixed, or else its working directory.
+    value =
+        value == null
+            ? null
+            : value.replace("${TILLER_TASK_DIR}", NomadGroup.isContainer(task) ? "/task" : ".");
+    return value == null || value.contains("${") ? null : value;
+  }
+
+  /** Returns null for a name that is not Nomad's, or has no equivalent. */
+  @Nullable String findValue(String name) {
+    Matcher port = PORT_VARIABLE.matcher(name);
+    if (port.matches()) {
+      return findPortValue(port.group(2), "HOST_".equals(port.group(1)), port.group(3));
+    } else if (name.startsWith("NOMAD_META_")) {
+      return findMetaValue(name.substring("NOMAD_META_".length()));
+    }
+    List<String> datacenters = group.job().listTexts("datacenters");
+    return switch (name) {
+      case "NOMAD_TASK_DIR" -> getDirectory("local");
+      case "NOMAD_SECRETS_DIR" -> getDirectory("secrets");
+      case "NOMAD_ALLOC_DIR" -> getDirectory("alloc");
+      case "NOMAD_ALLOC_INDEX" -> "${TILLER_SLOT}";
+      case "NOMAD_ALLOC_ID", "NOMAD_SHORT_ALLOC_ID" -> "${TILLER_FENCING_TOKEN}";
+      case "NOMAD_ALLOC_NAME" -> group.name() + "[${TILLER_SLOT}]";
+      case "NOMAD_JOB_NAME", "NOMAD_JOB_ID", "NOMAD_JOB_PARENT_ID", "JOB" -> group.job().getLabel();
+      case "NOMAD_GROUP_NAME", "TASKGROUP", "GROUP" -> group.group().getLabel();
+      case "NOMAD_TASK_NAME", "TASK" -> task.getLabel();
+      case "NOMAD_NAMESPACE" -> group.job().getText("namespace", "${TILLER_NAMESPACE}");
+      case "NOMAD_REGION", "node.region" -> group.job().getText("region", "global");
+      case "NOMAD_MEMORY_LIMIT" -> Integer.toString(ResourceConverter.getMemoryMib(task));
+      case "NOMAD_CPU_LIMIT" -> Integer.toString(ResourceConverter.getCpuMhz(task));
+      case "NOMAD_DC", "node.datacenter" ->
+          datacenters.size() == 1 && !datacenters.getFirst().contains("*") ? datacenters.getFirst() : null;
+      case "attr.unique.network.ip-address", "attr.unique.platform.aws.local-ipv4" -> ADDRESS;
+      case "attr.unique.hostname", "node.unique.name", "node.unique.id" -> "${TILLER_WORKER}";
+      case "attr.kernel.name" -> "linux";
+      default -> null;
+    };
+  }
+
+  private @Nullable String findPortValue(String kind, boolean isOnHost, String label) {
+    String name = ports.findName(label);
+    // Before group networks, a task read another's port as TASK_LABEL.
+    name = name != null ? name : ports.findName(label.substring(label.lastIndexOf('_') + 1));
+    if (name == null) {
+      return null;
+    }
+    String suffix = "PORT_" + name.toUpperCase(Locale.ROOT) + "}";
+    return switch (kind) {
+      case "IP" -> ADDRESS;
+      case "ADDR" -> ADDRESS + ":${TILLER_HOST_" + suffix;
+      default -> (isOnHost ? "${TILLER_HOST_" : "${TILLER_") + suffix;
+    };
+  }
+
+  private @Nullable String findMetaValue(String suffix) {
+    Block parameters = group.job().getBlock("parameterized");
+    for (String field : List.of("meta_required", "meta_optional")) {
+      for (String key : parameters.listTexts(field)) {
+        if (toParameterName(key).equalsIgnoreCase(toParameterName(suffix))) {
+          return "${" + toParameterName(key) + "}";
+        }
+      }
+    }
+    return getMeta().entrySet().stream()
+        .filter(entry -> toParameterName(entry.getKey()).equalsIgnoreCase(toParameterName(suffix)))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,287 @@
+package dev.tiller.cli.nomad;
+
+import dev.tiller.cli.nomad.syntax.Block;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the common forms of a Go template to Mustache: the environment, the addresses of a
+ * service, and values from Nomad's variables, Consul or Vault, which become secrets.
+ */
+final class TemplateConverter {
+  // Until the end, these private-use characters delimit Mustache's tags.
+  private static final String OPEN = "\uE003";
+  private static final String CLOSE = "\uE004";
+
+  private static final String QUOTED = "[\"`]([^\"`]*)[\"`]";
+  private static final Pattern BINDING = Pattern.compile("(?:\\$\\w+ ?, ?)?(\\$\\w+) ?:= ?(.*)");
+  private static final Pattern PIPE = Pattern.compile("(.*) ?\\| ?(toJSON|trimSpace|quote)");
+
+  /** What an expression denotes. */
+  private sealed interface Value {}
+
+  private record Text(String mustache) implements Value {}
+
+  private record ServiceList(ServiceAddress service) implements Value {}
+
+  /** A task of a service: the current one of a section, or else the first. */
+  private record Instance(ServiceAddress service, boolean isInSection) implements Value {}
+
+  private record SecretPath(String path) implements Value {}
+
+  /** An open action, with the tags that its {@code else} and {@code end} become. */
+  private record Scope(Value dot, @Nullable String elseTags, String endTags) {}
+
+  private record Rule(Pattern pattern, Function<Matcher, @Nullable Value> evaluation) {
+    Rule(String pattern, Function<Matcher, @Nullable Value> evaluation) {
+      this(Pattern.compile(pattern.replace("Q", QUOTED)), evaluation);
+    }
+  }
+
+  private final Block template;
+  private final TaskVariables variables;
+  private final Map<String, ServiceAddress> services;
+  private final Findings findings;
+  private final StringBuilder output = new StringBuilder();
+  private final Deque<Scope> scopes = new ArrayDeque<>();
+  private final Map<String, Value> bindings = new HashMap<>();
+  private boolean allowsRuntimeValues;
+  private int line;
+
+  private final List<Rule> rules =
+      List.of(
+          new Rule("Q", match -> new Text(match.group(1))),
+          new Rule("\\(([^()]*(?:\\([^()]*\\)[^()]*)*)\\)", match -> evaluate(match.group(1))),
+          new Rule("(?:env|mustEnv) Q", match -> findVariable(match.group(1))),
+          new Rule("(?:envOrDefault Q|or \\(env Q\\)) Q", this::findVariableOrDefault),
+          new Rule("key Q", match -> getSecret(match.group(1))),
+          new Rule("keyOrDefault Q Q", match -> getSecret(match.group(1))),
+          new Rule("(?:nomadVar|secret) Q", match -> new SecretPath(match.group(1))),
+          new Rule(
+              "(?:service|nomadService)(?: \\d+ \\S+)? Q(?: \"(?:passing|any)\")?",
+              match -> new ServiceList(getService(match.group(1)))),
+          new Rule(
+              "index (.+) 0",
+              match ->
+                  evaluate(match.group(1)) instanceof ServiceList list
+                      ? new Instance(list.service, /* isInSection= */ false)
+                      : null),
+          new Rule("index (.+) Q", match -> getField(evaluate(match.group(1)), match.group(2))),
+          new Rule("\\.", _ -> scopes.isEmpty() ? null : scopes.getFirst().dot),
+          new Rule("\\$\\w+", match -> bindings.get(match.group())),
+          new Rule(
+              "(|\\.\\w.*|[$(].*)\\.(\\w+)",
+              match -> getField(evaluate(match.group(1).isEmpty() ? "." : match.group(1)), match.group(2))));
+
+  TemplateConverter(
+      Block template, TaskVariables variables, Map<String, ServiceAddress> services, Findings findings) {
+    this.template = template;
+    this.variables = variables;
+    this.services = services;
+    this.findings = findings;
+  }
+
+  /**
+   * Returns null, and reports why, if {@code text} has an action without an equivalent.
+   *
+   * @param allowsRuntimeValues whether the result may refer to Tiller's variables
+   */
+  @Nullable String convertText(String text, boolean allowsRuntimeValues) {
+    this.allowsRuntimeValues = allowsRuntimeValues;
+    Matcher action =
+        Pattern.compile(
+                "(?s)%s(-\\s)?(.*?)(\\s-)?%s"
+                    .formatted(
+                        Pattern.quote(template.getText("left_delimiter", "{{")),
+                        Pattern.quote(template.getText("right_delimiter", "}}"))))
+            .matcher(text);
+    int position = 0;
+    boolean trimsStart = false;
+    while (action.find()) {
+      appendLiteral(text.substring(position, action.start()), trimsStart, action.group(1) != null);
+      line = template.getLine("data") + (int) text.substring(0, action.end()).lines().count();
+      line -= text.contains("\n") ? 0 : 1;
+      if (!convertAction(action.group(2).strip().replaceAll("\\s+", " "))) {
+        findings.addUnsupported(
+            line, "the template action %s; the file has the template's source", action.group());
+        return null;
+      }
+      position = action.end();
+      trimsStart = action.group(3) != null;
+    }
+    appendLiteral(text.substring(position), trimsStart, /* trimsEnd= */ false);
+    String result = output.toString();
+    return hasTags() ? writeDelimiters(result) : result;
+  }
+
+  /** Uses the first pair of delimiters that no literal text can be mistaken for. */
+  private static String writeDelimiters(String text) {
+    for (String pair : List.of("{{}}", "<%%>", "[[]]")) {
+      String open = pair.substring(0, 2);
+      String close = pair.substring(2);
+      if (!text.contains(open) && !text.contains(open.charAt(0) + OPEN)) {
+        String header = open.equals("{{") ? "" : "{{=%s %s=}}".formatted(open, close);
+        return header + text.replace(OPEN, open).replace(CLOSE, close);
+      }
+    }
+    return "{{=%s %s=}}%s".formatted(OPEN, CLOSE, text);
+  }
+
+  /** Returns whether the converted text is a Mustache template, and no constant. */
+  boolean hasTags() {
+    return output.indexOf(OPEN) >= 0;
+  }
+
+  private void appendLiteral(String text, boolean trimsStart, boolean trimsEnd) {
+    String trimmed = trimsStart ? text.stripLeading() : text;
+    trimmed = trimsEnd ? trimmed.stripTrailing() : trimmed;
+    // Mustache drops the line break after a section's tag that is alone on its line, and Go keeps it.
+    int lineStart = output.lastIndexOf("\n") + 1;
+    boolean isTagAlone = output.substring(lineStart).matches("\\s*" + OPEN + "[#^/][^" + OPEN + "]*" + CLOSE);
+    output.append(isTagAlone && trimmed.startsWith("\n") ? "\n" : "").append(trimmed);
+  }
+
+  private boolean convertAction(String action) {
+    String keyword = action.replaceFirst("[ (].*", "");
+    String argument = action.substring(keyword.length()).strip();
+    Matcher binding = BINDING.matcher(action);
+    if (action.startsWith("/*")) {
+      return true;
+    } else if (List.of("range", "with", "if").contains(keyword)) {
+      return openScope(keyword, argument);
+    } else if (action.equals("end") && !scopes.isEmpty()) {
+      output.append(scopes.pop().endTags);
+      return true;
+    } else if (action.equals("else") && !scopes.isEmpty() && scopes.getFirst().elseTags != null) {
+      output.append(scopes.getFirst().elseTags);
+      return true;
+    }
+    Value value = evaluate(binding.matches() ? binding.group(2) : action);
+    if (binding.matches() && value != null) {
+      bindings.put(binding.group(1), value);
+      return true;
+    } else if (value instanceof Text text) {
+      output.append(text.mustache);
+      return true;
+    }
+    return false;
+  }
+
+  private boolean openScope(String keyword, String argument) {
+    Matcher binding = BINDING.matcher(argument);
+    Value value = evaluate(binding.matches() ? binding.group(2) : argument);
+    Value outerDot = scopes.isEmpty() ? new Text("") : scopes.getFirst().dot;
+    Scope scope;
+    if (keyword.equals("range") && value instanceof ServiceList list) {
+      String section = "services." + list.service.jobName();
+      output.append(formatTag("#" + section));
+      String endTag = formatTag("/" + section);
+      scope = new Scope(new Instance(list.service, /* isInSection= */ true), endTag + formatTag("^" + section), endTag);
+    } else if (keyword.equals("if") && argument.matches("\\$\\w+|(ne|gt) \\$\\w+ 0") && value == null
+        && outerDot instanceof Instance) {
+      // The index of a range is the only unbound variable there.
+      output.append(formatTag("^-first"));
+      scope = new Scope(outerDot, formatTag("/-first") + formatTag("#-first"), formatTag("/-first"));
+    } else if (keyword.equals("with") && value != null && !(value instanceof Text text && text.mustache.isEmpty())) {
+      scope = new Scope(value, null, "");
+    } else if (keyword.equals("if") && argument.startsWith("nomadVarExists ")) {
+      scope = new Scope(outerDot, null, "");
+    } else {
+      return false;
+    }
+    if (binding.matches()) {
+      bindings.put(binding.group(1), scope.dot);
+    }
+    scopes.push(scope);
+    return true;
+  }
+
+  private @Nullable Value evaluate(String expression) {
+    Matcher pipe = PIPE.matcher(expression);
+    if (pipe.matches()) {
+      String quote = pipe.group(2).equals("trimSpace") ? "" : "\"";
+      findings.addNote(line, "%s is approximated: a value is inserted as it is", pipe.group(2));
+      return evaluate(pipe.group(1)) instanceof Text text ? new Text(quote + text.mustache + quote) : null;
+    }
+    for (Rule rule : rules) {
+      Matcher match = rule.pattern.matcher(expression.strip());
+      if (match.matches()) {
+        return rule.evaluation.apply(match);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Value findVariable(String name) {
+    String value = allowsRuntimeValues ? variables.findValue(name) : null;
+    value = value != null ? value : variables.findConstant(name);
+    return value == null ? null : new Text(value);
+  }
+
+  private @Nullable Value findVariableOrDefault(Matcher match) {
+    String name = match.group(1) != null ? match.group(1) : match.group(2);
+    Value value = findVariable(name);
+    return value != null || name.matches("(NOMAD_|attr\\.|meta\\.|node\\.).*") ? value : new Text(match.group(3));
+  }
+
+  private @Nullable Value getField(@Nullable Value owner, String field) {
+    if (owner instanceof SecretPath secret) {
+      return field.equals("Data") || field.equals("data") ? secret : getSecret(secret.path + "/" + field);
+    } else if (owner instanceof Text text) {
+      return field.equals("Value") ? text : null;
+    } else if (!(owner instanceof Instance instance)) {
+      return null;
+    } else {
+      String name =
+          switch (field) {
+            case "Address", "NodeAddress" -> "address";
+            case "Port" -> "ports." + instance.service.portName();
+            case "ID", "AllocID" -> "task_id";
+            case "Node" -> "worker";
+            case "Datacenter" -> "datacenter";
+            default -> null;
+          };
+      if (name == null) {
+        return field.equals("Name") ? new Text(instance.service.jobName()) : null;
+      }
+      String section = "services." + instance.service.jobName();
+      return new Text(
+          instance.isInSection
+              ? formatTag(name)
+              : formatTag("#" + section) + formatTag("#-first") + formatTag(name) + formatTag("/-first") + formatTag("/" + section));
+    }
+  }
+
+  private Text getSecret(String path) {
+    String name = NomadGroup.toName(path.replaceFirst("^nomad/jobs/", "").replace('.', '-'));
+    findings.addNote(line, "store the value of %s with `tiller secret put %s`", path, name);
+    return new Text(formatTag("secrets." + name));
+  }
+
+  /** {@code query} may have a tag before a dot, and a datacenter or status at its end. */
+  private ServiceAddress getService(String query) {
+    String name = query.replaceFirst("[@|~].*", "").replaceFirst(".*\\.", "");
+    ServiceAddress known = services.get(name);
+    if (!name.equals(query)) {
+      findings.addNote(line, "the filter in %s is omitted: all healthy tasks are listed", query);
+    }
+    if (known == null) {
+      findings.addNote(
+          line,
+          "the service %s is taken to be the port http of that job; import both files together to resolve it",
+          name);
+    }
+    return known != null ? known : new ServiceAddress(NomadGroup.toName(name), "http");
+  }
+
+  private static String formatTag(String content) {
+    return OPEN + content + CLOSE;
+  }
+}

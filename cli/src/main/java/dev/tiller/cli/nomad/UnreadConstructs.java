@@ -1,0 +1,90 @@
+package dev.tiller.cli.nomad;
+
+import dev.tiller.cli.nomad.syntax.Block;
+import dev.tiller.cli.nomad.syntax.Block.UnreadMember;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Reports whatever no converter has read. Only the constructs listed here are harmless. */
+final class UnreadConstructs {
+  private static final Map<String, String> HARMLESS_REASONS = new HashMap<>();
+  private static final Map<String, String> ADVICE = new HashMap<>();
+
+  static {
+    addHarmless("a Tiller cluster is one region", "job.region");
+    addHarmless("it changes only Nomad's web UI", "job.ui");
+    addHarmless("use `gang: true` to place a job's tasks together", "job.all_at_once");
+    addHarmless("use `tiller job scale`", "group.scaling", "task.scaling");
+    addHarmless("use `tiller task exec`", "task.action");
+    addHarmless(
+        "the worker keeps each task's output, for `tiller task logs`", "task.logs", "config.logging");
+    addHarmless("Tiller does not reserve bandwidth", "network.mbits");
+    addHarmless("Nomad ignores it too", "resources.iops", "resources.disk");
+    addHarmless("ports listen on the worker's --address", "port.host_network");
+    addHarmless(
+        "the host name is the worker's, or tiller-JOB-SLOT", "config.hostname", "network.hostname");
+    addHarmless("a submission looks up the tag's digest, and workers cache images",
+        "config.force_pull", "config.image_pull_timeout");
+    addHarmless("Tiller runs no Docker daemon to read it", "config.labels", "config.auth_soft_fail");
+    addHarmless("a task has no terminal or input", "config.tty", "config.interactive");
+    addHarmless("the program is PID 1", "config.init");
+    addHarmless("the root file system is a writable copy", "config.readonly_rootfs");
+    addHarmless("the task has the worker's limits", "config.ulimit");
+    addHarmless(
+        "Tiller's discovery lists each healthy task's address and ports",
+        "service.provider", "service.address_mode", "service.task", "service.meta",
+        "service.enable_tag_override", "service.on_update", "service.canary_tags",
+        "service.canary_meta", "service.cluster", "service.kind", "check.address_mode",
+        "check.initial_status", "check.on_update", "check.task", "check.success_before_passing",
+        "check.failures_before_warning", "check_restart.ignore_warnings");
+    addHarmless(
+        "a rollout waits for health, up to update.progress_deadline",
+        "update.stagger", "update.healthy_deadline", "update.health_check");
+    addHarmless(
+        "a drain uses the job's health check and update.min_healthy",
+        "migrate.health_check", "migrate.min_healthy_time", "migrate.healthy_deadline");
+    addHarmless(
+        "failures count consecutively, and the delay doubles up to restart.max_delay",
+        "restart.interval", "restart.render_templates", "reschedule.interval", "reschedule.delay",
+        "reschedule.delay_function");
+    addHarmless(
+        "the servers render templates, and space their updates",
+        "template.splay", "template.wait", "template.error_on_missing_key", "template.err_missing_key",
+        "template.vault_grace");
+    addHarmless("the task's user owns its files", "template.uid", "template.gid", "artifact.chown");
+    addHarmless("a spread is even, and there is one", "spread.weight");
+    addAdvice("store the values with `tiller secret put`", "job.vault", "group.vault", "task.vault");
+    addAdvice("Tiller has no service mesh", "service.connect");
+    addAdvice("containers are unprivileged; see cap_add", "config.privileged");
+    addAdvice("pass the data as a parameter", "task.dispatch_payload");
+    addAdvice("containers use the worker's resolver", "network.dns", "config.dns_servers",
+        "config.dns_search_domains", "config.dns_options", "config.extra_hosts");
+  }
+
+  private UnreadConstructs() {}
+
+  private static void addHarmless(String reason, String... paths) {
+    for (String path : paths) {
+      HARMLESS_REASONS.put(path, reason);
+    }
+  }
+
+  private static void addAdvice(String advice, String... paths) {
+    for (String path : paths) {
+      ADVICE.put(path, advice);
+    }
+  }
+
+  static void reportMembers(Block root, Findings findings) {
+    for (UnreadMember member : root.listUnreadMembers()) {
+      String path = member.parentType() + "." + member.name();
+      String reason = HARMLESS_REASONS.get(path);
+      if (reason != null) {
+        findings.addNote(member.line(), "%s is omitted: %s", path, reason);
+      } else {
+        findings.addUnsupported(
+            member.line(), "%s: %s", path, ADVICE.getOrDefault(path, "Tiller has no equivalent"));
+      }
+    }
+  }
+}
