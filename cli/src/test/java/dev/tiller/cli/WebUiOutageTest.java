@@ -117,7 +117,7 @@ class WebUiOutageTest {
               RequestLimits.DEFAULT,
               () -> "",
               null,
-              null);
+              null, List.of());
     }
   }
 

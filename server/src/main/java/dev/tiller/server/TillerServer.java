@@ -1,5 +1,7 @@
 package dev.tiller.server;
 
+import dev.tiller.server.http.endpoints.RotationEndpoints;
+import dev.tiller.server.network.WorkerTrust;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.core.controller.queue.StepKind;
@@ -271,7 +273,10 @@ public final class TillerServer implements AutoCloseable {
     var inputs = new InputService(inputThread, node, keyFile);
     node.setStateListener(inputs::onStateChanged);
     inputThread.start();
-    network.openWorkerListener(bindAddress, credentials.getAuthority(), inputs);
+    var workerTrust = new WorkerTrust(credentials::getAuthorities);
+    network.openWorkerListener(bindAddress, workerTrust, inputs);
+    schedulePeriodically(
+        () -> getExecutor(Component.BACKGROUND).execute(workerTrust::checkConnections), WorkerTrust.CHECK_INTERVAL);
     schedulePeriodically(inputs::handleTimer, Duration.ofMillis(InputService.INTERVAL_MILLIS));
     schedulePeriodically(node::handleTimers, TICK_INTERVAL);
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
@@ -290,10 +295,14 @@ public final class TillerServer implements AutoCloseable {
             RequestLimits.DEFAULT,
             metrics::scrapeMetrics,
             network.getTaskLogSource(),
-            keyFile);
+            keyFile,
+            new RotationEndpoints(self.getId(), credentials, workerTrust::listCurrentWorkers, keyFile).createRoutes());
     httpServer = startedHttpServer;
+    if (usesHttps()) {
+      credentials.setListener(startedHttpServer::updateCredentials);
+    }
     schedulePeriodically(
-        () -> getExecutor(Component.BACKGROUND).execute(() -> renewCertificate(startedHttpServer)),
+        () -> getExecutor(Component.BACKGROUND).execute(() -> credentials.renewIfDue(Instant.now())),
         CERTIFICATE_CHECK_INTERVAL);
     logger
         .atInfo()
@@ -327,12 +336,6 @@ public final class TillerServer implements AutoCloseable {
     fileExecutor.shutdown();
     var _ = Uninterruptibles.awaitTerminationUninterruptibly(fileExecutor, DRAIN_TIMEOUT);
     lock.close();
-  }
-
-  private void renewCertificate(HttpApiServer startedHttpServer) {
-    if (credentials.renewIfDue(Instant.now()) && usesHttps()) {
-      startedHttpServer.updateCredentials(credentials.getCredentials());
-    }
   }
 
   private boolean usesHttps() {

@@ -103,7 +103,7 @@ public final class TillerWorker implements AutoCloseable {
     historyFile = resources.register(HistoryFile.open(directory));
     historyStore.set(historyFile);
     loop = new ExecutorEventLoop((EventExecutor) transport.selectEventLoop(), Linux::readBootNanos);
-    connector = new TlsConnector(transport, credentials.getTlsContext(), loop);
+    connector = new TlsConnector(transport, credentials, loop);
     ExecDriver firstDriver = attachFirstDriver();
     attachmentThread =
         Thread.ofPlatform().name("worker-attachment").unstarted(() -> runAgents(firstDriver));

@@ -223,6 +223,16 @@ public final class ClusterCommands {
         "Wrote %d bytes to %s".formatted(backup.length, file));
   }
 
+  @Command(name = "rotate-ca", description = "Replace the CA while the cluster runs: once to begin, and once with --finish.")
+  int rotateCa(@Mixin CaRotation rotation, @Mixin ClientOptions client) throws IOException, InterruptedException {
+    return rotation.rotateCa(client);
+  }
+
+  @Command(name = "rotate-secrets-key", description = "Replace the key of the secrets while the cluster runs.")
+  void rotateSecretsKey(@Mixin SecretsKeyRotation rotation, @Mixin ClientOptions client) throws IOException {
+    rotation.rotateKey(client);
+  }
+
   @Command(name = "rotate-signing-key", description = "Create the first or a new key for the JWTs of tasks.")
   void rotateSigningKey(@Mixin SigningKeyOptions options, @Mixin ClientOptions client, @Mixin Output output) {
     output.printMessage(

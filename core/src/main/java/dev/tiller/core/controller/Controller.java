@@ -287,6 +287,7 @@ public final class Controller {
       case DELETE_IDENTITY_PROVIDER ->
           IdentityProviders.deleteProvider(proposed, command.getDeleteIdentityProvider());
       case ROTATE_SIGNING_KEY -> SigningKeyCommands.rotateKey(proposed, command.getRotateSigningKey());
+      case REENCRYPT_SECRETS -> SecretCommands.reencryptSecrets(proposed, command.getReencryptSecrets());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(proposed, command.getRevokeToken());
       case RECORD_INCIDENT -> {
         proposed.recordIncident(command.getRecordIncident());

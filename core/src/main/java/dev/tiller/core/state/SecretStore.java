@@ -48,11 +48,6 @@ public final class SecretStore implements Iterable<Secret> {
     return secretCount;
   }
 
-  /** All secrets share one key, which the first of them fixes. */
-  public boolean isKeyAccepted(long keyId) {
-    return size() == 0 || iterator().next().getKeyId() == keyId;
-  }
-
   @Override
   public Iterator<Secret> iterator() {
     return Iterables.concat(

@@ -68,24 +68,24 @@ public final class CertificateClient {
     if (previousKey != null) {
       enrolment.setPreviousPublicKey(ByteString.copyFrom(previousKey.getEncoded()));
     }
-    X509Certificate certificate =
-        requestCertificate(
-            trustManager, CertificateRequest.newBuilder().setEnrolment(enrolment).build());
-    return new Credentials(trustManager.getCaCertificate(), certificate, keys.getPrivate());
+    Issued issued = requestCertificate(trustManager, CertificateRequest.newBuilder().setEnrolment(enrolment));
+    return new Credentials(trustManager.getCaCertificate(), issued.certificate, keys.getPrivate(), issued.trustedCas);
   }
 
   public Credentials renewCertificate(Credentials credentials)
       throws IOException, InterruptedException {
     ByteString current = ByteString.copyFrom(Pem.encodeDer(credentials.certificate()));
-    return credentials.withCertificate(
+    Issued issued =
         requestCertificate(
-            new PinnedTrustManager(credentials),
-            CertificateRequest.newBuilder().setCurrentCertificate(current).build()));
+            new PinnedTrustManager(credentials), CertificateRequest.newBuilder().setCurrentCertificate(current));
+    return new Credentials(credentials.caCertificate(), issued.certificate, credentials.privateKey(), issued.trustedCas);
   }
 
-  private X509Certificate requestCertificate(
-      PinnedTrustManager trustManager, CertificateRequest request)
+  private record Issued(X509Certificate certificate, List<X509Certificate> trustedCas) {}
+
+  private Issued requestCertificate(PinnedTrustManager trustManager, CertificateRequest.Builder builder)
       throws IOException, InterruptedException {
+    CertificateRequest request = builder.setAcceptsOtherCa(true).build();
     var tls = new TlsContext(trustManager);
     var candidates = new ArrayList<>(servers.get());
     Collections.shuffle(candidates);
@@ -96,7 +96,14 @@ public final class CertificateClient {
       try {
         CertificateResponse response = sendRequest(server, tls, request);
         if (response.hasCertificate()) {
-          return Pem.parseCertificate(response.getCertificate().toByteArray());
+          List<X509Certificate> cas = new ArrayList<>();
+          for (ByteString ca : response.getCaCertificatesList()) {
+            cas.add(Pem.parseCertificate(ca.toByteArray()));
+          }
+          // A server of 0.3.0 names no CA.
+          return new Issued(
+              Pem.parseCertificate(response.getCertificate().toByteArray()),
+              cas.isEmpty() ? List.of(trustManager.getCaCertificate()) : cas);
         }
         if (response.hasRefusal()) {
           throw new CertificateRefusedException(response.getRefusal());

@@ -27,7 +27,7 @@ final class PinnedTrustManager implements X509TrustManager {
   }
 
   PinnedTrustManager(Credentials credentials) {
-    this.isPinnedCa = credentials.caCertificate()::equals;
+    this.isPinnedCa = credentials.trustedCas()::contains;
     this.issueTime = credentials.getIssueTime();
   }
 

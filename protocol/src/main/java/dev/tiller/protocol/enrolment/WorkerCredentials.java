@@ -1,5 +1,12 @@
 package dev.tiller.protocol.enrolment;
 
+import java.security.cert.X509Certificate;
+import com.google.common.collect.Streams;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.List;
 import com.google.common.collect.Comparators;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.FileSync;
@@ -24,7 +31,12 @@ public final class WorkerCredentials implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerCredentials.class);
 
   private static final String PUBLIC_KEY_FILE = "public-key.pem";
+
+  /** Every CA of the cluster that this worker has trusted since a rotation. */
+  private static final String KNOWN_CAS_FILE = "known-cas.pem";
+
   private static final Duration CHECK_INTERVAL = Duration.ofHours(1);
+  private static final int MAX_LISTENER_COUNT = 16;
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -34,7 +46,9 @@ public final class WorkerCredentials implements AutoCloseable {
   private final @Nullable JoinToken token;
   private final TlsContext tlsContext;
   private final Thread renewalThread;
+  private final BlockingQueue<Runnable> renewalListeners = new LinkedBlockingQueue<>(MAX_LISTENER_COUNT);
   private Credentials credentials;
+  private volatile String storedTrust;
 
   private WorkerCredentials(
       Path directory,
@@ -47,6 +61,7 @@ public final class WorkerCredentials implements AutoCloseable {
     this.client = client;
     this.token = token;
     this.credentials = credentials;
+    this.storedTrust = credentials.describeTrust();
     this.tlsContext = new TlsContext(credentials, new PinnedTrustManager(credentials));
     this.renewalThread =
         Thread.ofVirtual().name("certificate-renewal").unstarted(this::renewPeriodically);
@@ -79,11 +94,12 @@ public final class WorkerCredentials implements AutoCloseable {
               .formatted(directory, credentials.getIdentity(), identity));
     }
     if (token != null
-        && !(token.matchesCa(credentials.caCertificate()) && credentials.isIssuedByCa())) {
+        && !(listKnownCas(directory, credentials).anyMatch(token::matchesCa) && credentials.isIssuedByCa())) {
       // A restored cluster has a new CA, and still refuses a revoked key.
       KeyPair keys = getKeys(credentials);
       try {
         credentials = retryUntilAnswered(() -> client.enrolWorker(workerName, keys, token));
+        Files.deleteIfExists(directory.resolve(KNOWN_CAS_FILE));
         credentials.writeTo(directory);
       } catch (CertificateRefusedException _) {
         credentials =
@@ -102,6 +118,27 @@ public final class WorkerCredentials implements AutoCloseable {
     return tlsContext;
   }
 
+  /** Returns {@link Credentials#describeTrust} of the stored files. Thread-safe. */
+  public String getStoredTrust() {
+    return storedTrust;
+  }
+
+  /** Renews the certificate soon, and then runs {@code listener}. It never blocks. */
+  public void requestRenewal(Runnable listener) {
+    // A server repeats its request until it is answered.
+    var _ = renewalListeners.offer(listener);
+  }
+
+  /** A join token from before a rotation is still of this cluster, although it enrols nobody. */
+  private static Stream<X509Certificate> listKnownCas(Path directory, Credentials credentials) throws IOException {
+    Path file = directory.resolve(KNOWN_CAS_FILE);
+    return Streams.concat(
+            Stream.of(credentials.caCertificate()),
+            credentials.trustedCas().stream(),
+            Files.exists(file) ? Pem.readCertificates(file).stream() : Stream.empty())
+        .distinct();
+  }
+
   @Override
   public void close() {
     renewalThread.interrupt();
@@ -113,14 +150,17 @@ public final class WorkerCredentials implements AutoCloseable {
       if (token != null) {
         replaceCredentials(() -> renewOrEnrol(token));
       }
-      while (true) {
+      for (Runnable listener = null; ; listener = renewalListeners.poll(CHECK_INTERVAL.toSeconds(), TimeUnit.SECONDS)) {
         Instant now = Instant.now();
         // A clock that is behind the issue time cannot tell the certificate's age.
-        if (credentials.isRenewalDue(now)
+        if (listener != null
+            || credentials.isRenewalDue(now)
             || now.plus(CHECK_INTERVAL).isBefore(credentials.getIssueTime())) {
           replaceCredentials(() -> client.renewCertificate(credentials));
         }
-        Thread.sleep(CHECK_INTERVAL);
+        for (; listener != null; listener = renewalListeners.poll()) {
+          listener.run();
+        }
       }
     } catch (InterruptedException e) {
       logger.atDebug().addKeyValue("worker", workerName).log("certificate renewal stopped");
@@ -162,7 +202,12 @@ public final class WorkerCredentials implements AutoCloseable {
     try {
       credentials = retryUntilAnswered(request);
       tlsContext.updateCredentials(credentials, new PinnedTrustManager(credentials));
+      List<X509Certificate> knownCas = listKnownCas(directory, credentials).toList();
+      if (knownCas.size() > 1) {
+        Pem.writeCertificates(directory.resolve(KNOWN_CAS_FILE), knownCas);
+      }
       credentials.writeTo(directory);
+      storedTrust = credentials.describeTrust();
     } catch (IOException | RuntimeException e) {
       logger
           .atError()

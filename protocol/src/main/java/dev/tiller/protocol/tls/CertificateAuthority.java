@@ -1,5 +1,6 @@
 package dev.tiller.protocol.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -40,6 +41,20 @@ public final class CertificateAuthority {
     return new CertificateAuthority(
         Pem.readCertificate(directory.resolve(Credentials.CA_CERTIFICATE_FILE)),
         Pem.readPrivateKey(directory.resolve(PRIVATE_KEY_FILE)));
+  }
+
+  /** Parses two PEM blocks, and checks that they belong together. */
+  public static CertificateAuthority parse(String certificate, String privateKey) throws GeneralSecurityException {
+    var authority =
+        new CertificateAuthority(Pem.parseCertificate(certificate.getBytes(UTF_8)), Pem.parsePrivateKey(privateKey));
+    if (!authority.issueCredentials(new Identity.Server(1), List.of()).isIssuedByCa()) {
+      throw new GeneralSecurityException("the key is not that of the certificate");
+    }
+    return authority;
+  }
+
+  public String formatPrivateKey() {
+    return Pem.formatPrivateKey(privateKey);
   }
 
   public void writeTo(Path directory) throws IOException {

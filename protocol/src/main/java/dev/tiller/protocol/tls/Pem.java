@@ -1,5 +1,8 @@
 package dev.tiller.protocol.tls;
 
+import java.util.stream.Collectors;
+import java.io.InputStream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
@@ -17,7 +20,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 
-/** Reads and writes PEM files that hold one certificate or one key. */
+/** Reads and writes PEM files that hold certificates or one key. */
 public final class Pem {
   private Pem() {}
 
@@ -27,6 +30,20 @@ public final class Pem {
     } catch (CertificateException e) {
       throw new IOException("%s is not a PEM certificate: %s".formatted(file, e.getMessage()), e);
     }
+  }
+
+  public static List<X509Certificate> readCertificates(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    } catch (CertificateException e) {
+      throw new IOException("%s has no PEM certificates: %s".formatted(file, e.getMessage()), e);
+    }
+  }
+
+  public static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
+    PrivateFiles.writeString(file, certificates.stream().map(Pem::formatCertificate).collect(Collectors.joining()));
   }
 
   /** Parses a certificate in PEM or DER form. */
@@ -46,16 +63,19 @@ public final class Pem {
 
   public static PrivateKey readPrivateKey(Path file) throws IOException {
     try {
-      return KeyFactory.getInstance(Keys.ALGORITHM)
-          .generatePrivate(new PKCS8EncodedKeySpec(readBlock(file)));
+      return parsePrivateKey(Files.readString(file));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not an EC private key in PKCS #8 PEM form", e);
     }
   }
 
+  public static PrivateKey parsePrivateKey(String text) throws GeneralSecurityException {
+    return KeyFactory.getInstance(Keys.ALGORITHM).generatePrivate(new PKCS8EncodedKeySpec(decodeBlock(text)));
+  }
+
   public static PublicKey readPublicKey(Path file) throws IOException {
     try {
-      return Keys.parsePublicKey(readBlock(file));
+      return Keys.parsePublicKey(decodeBlock(Files.readString(file)));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException(file + " is not a P-256 public key in PEM form", e);
     }
@@ -81,9 +101,9 @@ public final class Pem {
     PrivateFiles.writeString(file, formatBlock("PUBLIC KEY", key.getEncoded()));
   }
 
-  private static byte[] readBlock(Path file) throws IOException {
+  private static byte[] decodeBlock(String text) {
     return Base64.getMimeDecoder()
-        .decode(Files.readString(file).replaceAll("-----[A-Z ]+-----", ""));
+        .decode(text.replaceAll("-----[A-Z ]+-----", ""));
   }
 
   private static String formatBlock(String label, byte[] der) {

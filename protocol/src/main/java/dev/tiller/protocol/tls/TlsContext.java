@@ -71,7 +71,7 @@ public final class TlsContext {
     SslContextBuilder builder = createClientBuilder().keyManager(new ClientKeyManager(credentials));
     return buildContext(
         serverTrustManager == null
-            ? builder.trustManager(credentials.caCertificate())
+            ? builder.trustManager(credentials.trustedCas())
             : builder.trustManager(serverTrustManager));
   }
 
@@ -85,7 +85,7 @@ public final class TlsContext {
     return buildContext(
         SslContextBuilder.forServer(
                 credentials.privateKey(), credentials.certificate(), credentials.caCertificate())
-            .trustManager(credentials.caCertificate())
+            .trustManager(credentials.trustedCas())
             .clientAuth(ClientAuth.OPTIONAL));
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.server.admin;
 
+import dev.tiller.server.secrets.SecretsKey;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.server.config.ServerConfig;
@@ -21,6 +22,11 @@ public record ClusterFiles(Path directory) {
 
   public Path getAdminTokenFile() {
     return directory.resolve("admin-token");
+  }
+
+  /** Exists during a rotation of the secrets key. */
+  public Path getNextSecretsKeyFile() {
+    return directory.resolve(SecretsKey.FILE_NAME + ".next");
   }
 
   public Path getJoinTokenFile() {

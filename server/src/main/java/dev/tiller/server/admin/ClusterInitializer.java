@@ -1,5 +1,7 @@
 package dev.tiller.server.admin;
 
+import dev.tiller.server.config.Authorities;
+import com.google.common.collect.Iterables;
 import dev.tiller.client.TokenSecrets;
 import dev.tiller.core.leases.Restore;
 import dev.tiller.core.model.ClusterInfo;
@@ -79,7 +81,7 @@ public final class ClusterInitializer {
     Snapshot backup =
         dropSecrets ? Restore.dropSecrets(readBackup(backupFile)) : readBackup(backupFile);
     SecretsKey key = keyFile == null ? SecretsKey.generateKey() : SecretsKey.readFrom(keyFile);
-    if (!backup.state().getSecrets().isKeyAccepted(key.getId())) {
+    if (Iterables.any(backup.state().getSecrets(), secret -> secret.getKeyId() != key.getId())) {
       throw new IOException(
           ("the backup holds %d secrets, and %s; pass the old cluster's %s with"
                   + " --secrets-key, or --drop-secrets if it is lost")
@@ -137,6 +139,9 @@ public final class ClusterInitializer {
                 Stream.of(server))
             .toList();
     ServerConfig.validateMembers(members);
+    if (Authorities.isRotating(caDirectory) || Files.exists(new ClusterFiles(caDirectory).getNextSecretsKeyFile())) {
+      throw new IOException("a key of %s is being rotated; finish that first".formatted(caDirectory));
+    }
     requireEmptyDirectory(serverDirectory);
     ServerConfig config =
         writeServer(

@@ -1,5 +1,8 @@
 package dev.tiller.server.config;
 
+import static com.google.common.base.Preconditions.checkState;
+import dev.tiller.client.model.CaStage;
+import java.util.function.Consumer;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
@@ -21,20 +24,21 @@ public final class ServerCredentials {
   private static final Logger logger = LoggerFactory.getLogger(ServerCredentials.class);
 
   private final ServerConfig config;
-  private final CertificateAuthority authority;
   private final TlsContext tlsContext;
+  private volatile Authorities authorities;
   private volatile Credentials credentials;
+  private volatile Consumer<Credentials> listener = _ -> {};
 
   public ServerCredentials(ServerConfig config) throws IOException {
     this.config = config;
     Path directory = config.tlsDirectory();
     try {
-      authority = CertificateAuthority.readFrom(directory);
+      authorities = Authorities.readFrom(directory);
       credentials = Credentials.readFrom(directory);
     } catch (NoSuchFileException e) {
       throw new IOException("the TLS file %s does not exist".formatted(e.getFile()), e);
     }
-    if (!credentials.isIssuedByCa()) {
+    if (!credentials.isIssuedByCa() && !Authorities.isRotating(directory)) {
       throw new IOException(
           "the certificate in %s was not issued by the CA beside it".formatted(directory));
     }
@@ -44,7 +48,60 @@ public final class ServerCredentials {
           "the certificate in %s is for %s, expected %s"
               .formatted(directory, credentials.getIdentity(), expectedIdentity));
     }
+    credentials = followAuthorities();
     tlsContext = new TlsContext(credentials);
+  }
+
+  /** Stores a certificate of the present issuer if need be, and then ends a finished rotation. */
+  private Credentials followAuthorities() throws IOException {
+    X509Certificate caCertificate = authorities.getServerIssuer().getCertificate();
+    X509Certificate certificate = credentials.certificate();
+    if (!CertificateAuthority.isSignedBy(certificate, caCertificate)) {
+      certificate = issueCertificate(Instant.now());
+      Pem.writeCertificate(config.tlsDirectory().resolve(Credentials.CERTIFICATE_FILE), certificate);
+    }
+    authorities.replaceCurrentFiles(config.tlsDirectory());
+    return new Credentials(caCertificate, certificate, credentials.privateKey(), authorities.listTrusted());
+  }
+
+  private X509Certificate issueCertificate(Instant now) {
+    return authorities
+        .getServerIssuer()
+        .issueCertificate(
+            credentials.getIdentity(),
+            credentials.certificate().getPublicKey(),
+            listHosts(config.getSelf()),
+            now.plus(CertificateAuthority.CERTIFICATE_LIFETIME));
+  }
+
+  /**
+   * Takes the rotation to {@code target} to {@code stage}, unless it is further.
+   *
+   * @throws IllegalStateException if workers may depend on another new CA, or a stage is skipped
+   */
+  public synchronized void advanceRotation(CertificateAuthority target, CaStage stage) throws IOException {
+    if (!authorities.isNext(target)) {
+      checkState(
+          authorities.stage() == CaStage.TRUST || authorities.stage() == CaStage.FINISH,
+          "the server is rotating to another CA; finish that with the directory that began it");
+      checkState(stage == CaStage.TRUST, "the server does not trust this CA yet");
+    }
+    if (!authorities.isNext(target) || !authorities.hasReached(stage)) {
+      authorities = authorities.writeStage(config.tlsDirectory(), target, stage);
+      logger.atInfo().addKeyValue("stage", stage).log("rotating the CA");
+    }
+    setCredentials(followAuthorities());
+  }
+
+  private void setCredentials(Credentials changed) {
+    credentials = changed;
+    tlsContext.updateCredentials(changed);
+    listener.accept(changed);
+  }
+
+  /** {@code newListener} gets each later certificate. */
+  public void setListener(Consumer<Credentials> newListener) {
+    listener = newListener;
   }
 
   /** Returns the names under which HTTPS clients may reach {@code member}. */
@@ -52,8 +109,8 @@ public final class ServerCredentials {
     return Stream.of(member.getHost(), "localhost", "127.0.0.1").distinct().toList();
   }
 
-  public CertificateAuthority getAuthority() {
-    return authority;
+  public Authorities getAuthorities() {
+    return authorities;
   }
 
   public Credentials getCredentials() {
@@ -69,18 +126,12 @@ public final class ServerCredentials {
   }
 
   /** Returns whether the certificate was replaced. */
-  public boolean renewIfDue(Instant now) {
+  public synchronized boolean renewIfDue(Instant now) {
     if (!credentials.isRenewalDue(now)) {
       return false;
     }
-    X509Certificate certificate =
-        authority.issueCertificate(
-            credentials.getIdentity(),
-            credentials.certificate().getPublicKey(),
-            listHosts(config.getSelf()),
-            now.plus(CertificateAuthority.CERTIFICATE_LIFETIME));
-    credentials = credentials.withCertificate(certificate);
-    tlsContext.updateCredentials(credentials);
+    X509Certificate certificate = issueCertificate(now);
+    setCredentials(credentials.withCertificate(certificate));
     logger
         .atInfo()
         .addKeyValue("expiry", certificate.getNotAfter().toInstant())

@@ -115,14 +115,15 @@ public final class HttpApiServer implements AutoCloseable {
       RequestLimits limits,
       Supplier<String> metrics,
       TaskLogSource logs,
-      SecretsKeyFile keyFile)
+      SecretsKeyFile keyFile,
+      List<Route> rotationRoutes)
       throws IOException {
     if (credentials == null
         && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
           "address=%s is not a loopback address, so it requires TLS".formatted(address));
     }
-    var server = new HttpApiServer(node, limits, metrics, logs, keyFile);
+    var server = new HttpApiServer(node, limits, metrics, logs, keyFile, rotationRoutes);
     try {
       server.openListeners(address, credentials);
     } catch (IOException failure) {
@@ -140,7 +141,8 @@ public final class HttpApiServer implements AutoCloseable {
       RequestLimits limits,
       Supplier<String> metrics,
       TaskLogSource logs,
-      SecretsKeyFile keyFile) {
+      SecretsKeyFile keyFile,
+      List<Route> rotationRoutes) {
     resources =
         new RequestResources(node.getShares(), limits, THREAD_COUNT, node::getReplicaDelayNanos);
     vertx.setPeriodic(
@@ -176,7 +178,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(VolumeEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
     routes.addAll(new ClusterEndpoints(node, sampler).createRoutes());
-    var secrets = new SecretEndpoints(keyFile);
+    var secrets = new SecretEndpoints(node, keyFile);
     keyCheckTimerId =
         vertx.setPeriodic(
             KEY_CHECK_INTERVAL_MILLIS,
@@ -185,6 +187,7 @@ public final class HttpApiServer implements AutoCloseable {
                     Executors.callable(() -> secrets.checkKey(node.getLocalState()))));
     routes.addAll(secrets.createRoutes());
     routes.addAll(TokenEndpoints.createRoutes());
+    routes.addAll(rotationRoutes);
     routes.addAll(ProviderEndpoints.createRoutes());
     routes.addAll(new IdentityEndpoints(node, keyFile).createRoutes());
     routes.addAll(new LoginEndpoints(node, keyFile).createRoutes());

@@ -34,7 +34,7 @@ final class SecretCache {
     ByteString value = values.getIfPresent(secret);
     if (value == null) {
       if (key == null || key.getId() != secret.getKeyId()) {
-        key = keyFile.readKey();
+        key = keyFile.readKey(secret.getKeyId());
       }
       value = ByteString.copyFromUtf8(key.decryptSecret(secret));
       values.put(secret, value);

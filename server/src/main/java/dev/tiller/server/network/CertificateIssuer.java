@@ -1,5 +1,8 @@
 package dev.tiller.server.network;
 
+import com.google.common.collect.Lists;
+import dev.tiller.server.config.Authorities;
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Command;
@@ -36,12 +39,12 @@ final class CertificateIssuer {
 
   private static final int MAX_CONCURRENT_REQUESTS = 64;
 
-  private final CertificateAuthority authority;
+  private final Supplier<Authorities> getAuthorities;
   private final ServerNode node;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
 
-  CertificateIssuer(CertificateAuthority authority, ServerNode node) {
-    this.authority = authority;
+  CertificateIssuer(Supplier<Authorities> getAuthorities, ServerNode node) {
+    this.getAuthorities = getAuthorities;
     this.node = node;
   }
 
@@ -91,14 +94,21 @@ final class CertificateIssuer {
     try {
       // A linearizable read makes a new token valid, and a revoked one invalid, everywhere at once.
       ClusterState state = node.readState().join();
-      return switch (request.getKindCase()) {
-        case ENROLMENT -> enrolWorker(state, request.getEnrolment());
+      Authorities authorities = getAuthorities.get();
+      CertificateAuthority authority =
+          request.getAcceptsOtherCa() ? authorities.getWorkerIssuer() : authorities.getServerIssuer();
+      CertificateResponse response = switch (request.getKindCase()) {
+        case ENROLMENT -> enrolWorker(state, authority, request.getEnrolment());
         case CURRENT_CERTIFICATE ->
             renewCertificate(
-                state, Pem.parseCertificate(request.getCurrentCertificate().toByteArray()));
+                state, authority, Pem.parseCertificate(request.getCurrentCertificate().toByteArray()));
         case KIND_NOT_SET ->
             createRefusal("the request has neither an enrolment nor a certificate");
       };
+      return response.toBuilder()
+          .addAllCaCertificates(
+              Lists.transform(authorities.listTrustedByWorkers(), ca -> ByteString.copyFrom(Pem.encodeDer(ca))))
+          .build();
     } catch (CompletionException e) {
       return createUnavailable(String.valueOf(Throwables.getRootCause(e).getMessage()));
     } catch (GeneralSecurityException | IllegalArgumentException e) {
@@ -106,7 +116,7 @@ final class CertificateIssuer {
     }
   }
 
-  private CertificateResponse enrolWorker(ClusterState state, Enrolment enrolment)
+  private CertificateResponse enrolWorker(ClusterState state, CertificateAuthority authority, Enrolment enrolment)
       throws GeneralSecurityException {
     Token token = state.findToken(Secrets.hashSecret(enrolment.getJoinSecret()));
     if (token == null || token.getRole() != Token.Role.JOIN) {
@@ -133,9 +143,9 @@ final class CertificateIssuer {
     };
   }
 
-  private CertificateResponse renewCertificate(ClusterState state, X509Certificate certificate)
+  private CertificateResponse renewCertificate(ClusterState state, CertificateAuthority authority, X509Certificate certificate)
       throws GeneralSecurityException {
-    if (!CertificateAuthority.isSignedBy(certificate, authority.getCertificate())
+    if (getAuthorities.get().listTrusted().stream().noneMatch(ca -> CertificateAuthority.isSignedBy(certificate, ca))
         || !(Identity.readFrom(certificate) instanceof Identity.Worker worker)) {
       return createRefusal("the certificate is not that of a worker of this cluster");
     }

@@ -1,7 +1,6 @@
 package dev.tiller.server.network;
 
 import dev.tiller.core.model.Member;
-import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Limits;
@@ -50,7 +49,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
   }
 
   public void openWorkerListener(
-      InetAddress address, CertificateAuthority authority, InputService inputs) throws IOException {
+      InetAddress address, WorkerTrust trust, InputService inputs) throws IOException {
     workerTransport.openListener(
         new InetSocketAddress(address, self.getWorkerPort()),
         tls,
@@ -58,7 +57,8 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
         new WorkerListener(
             node,
             node.getGateway()::getExecutor,
-            new CertificateIssuer(authority, node),
+            new CertificateIssuer(trust::getAuthorities, node),
+            trust,
             workerConnections,
             connectionLimit,
             logRelay,

@@ -1,5 +1,6 @@
 package dev.tiller.server.network;
 
+import com.google.common.base.Ascii;
 import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
@@ -29,12 +30,14 @@ record WorkerListener(
     ServerNode node,
     Function<String, Executor> shardExecutorByWorkerName,
     CertificateIssuer issuer,
+    WorkerTrust trust,
     WorkerConnections connections,
     WorkerConnectionLimit limit,
     TaskLogRelay logRelay,
     InputService inputs)
     implements ConnectionHandler.Factory {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
+  private static final int MAX_TRUST_LENGTH = 256;
 
   @Override
   public @Nullable ConnectionHandler createHandler(Connection connection) {
@@ -42,7 +45,11 @@ record WorkerListener(
       case Identity.Anonymous _ -> issuer.createHandler(connection);
       case Identity.Worker worker -> {
         var handler = new WorkerHandler(worker.name(), connection);
-        yield limit.tryAddConnection(handler) ? handler : null;
+        if (!limit.tryAddConnection(handler)) {
+          yield null;
+        }
+        trust.addConnection(worker.name(), connection);
+        yield handler;
       }
       case Identity.Server _ -> null;
     };
@@ -123,6 +130,12 @@ record WorkerListener(
     public void onFrame(ByteBuffer frame) throws IOException {
       int frameBytes = frame.remaining();
       WorkerMessage message = WorkerMessage.parseFrom(frame);
+      if (!message.getTrust().isEmpty()) {
+        trust.recordTrust(connection, Ascii.truncate(message.getTrust(), MAX_TRUST_LENGTH, ""));
+        if (message.getKindCase() == WorkerMessage.KindCase.KIND_NOT_SET) {
+          return;
+        }
+      }
       node.getCounters().messagesFromWorkers.countMessage(message.getKindCase());
       if (message.hasRegistration()) {
         incarnation = message.getRegistration().getIncarnation();
@@ -191,6 +204,7 @@ record WorkerListener(
     @Override
     public void onClosed(@Nullable Throwable cause) {
       limit.removeConnection(this);
+      trust.removeConnection(connection);
       if (admitted) {
         connections.removeConnection(getWorkerName(), connection);
         logRelay.onWorkerClosed(connection);

@@ -1,5 +1,6 @@
 package dev.tiller.server.secrets;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -46,15 +47,25 @@ public final class SecretsKey {
   }
 
   public static SecretsKey readFrom(Path file) throws IOException {
-    String text = TextFiles.readText(file).strip();
-    if (text.matches(PREFIX + "[A-Za-z0-9+/]{86}==")) {
-      return new SecretsKey(Base64.getDecoder().decode(text.substring(PREFIX.length())));
+    SecretsKey key = tryParse(TextFiles.readText(file));
+    if (key == null) {
+      throw new IOException("the file %s is not a secrets key".formatted(file));
     }
-    throw new IOException("the file %s is not a secrets key".formatted(file));
+    return key;
+  }
+
+  public static @Nullable SecretsKey tryParse(String text) {
+    return text.strip().matches(PREFIX + "[A-Za-z0-9+/]{86}==")
+        ? new SecretsKey(Base64.getDecoder().decode(text.strip().substring(PREFIX.length())))
+        : null;
+  }
+
+  public String formatKey() {
+    return PREFIX + Base64.getEncoder().encodeToString(bytes) + "\n";
   }
 
   public void writeTo(Path file) throws IOException {
-    PrivateFiles.writeString(file, PREFIX + Base64.getEncoder().encodeToString(bytes) + "\n");
+    PrivateFiles.writeString(file, formatKey());
   }
 
   /** Returns a public value that tells this key from others. */

@@ -101,7 +101,7 @@ class ApiSecurityTest {
             target.matches("/v1/releases/absent/(jobs|plan|revert)")
                 || (!method.equals("GET") && !target.endsWith("/plan"));
         boolean administrative =
-            target.matches("/v1/(tokens.*|providers|cluster/backup)")
+            target.matches("/v1/(tokens.*|providers|cluster/backup|cluster/ca/workers)")
                 || (write && !target.matches("/v1/(jobs|batch|releases|tasks|secrets|volumes)/.*"));
         assertThat(getStatus(1, "unknown", method, target)).as(target).isEqualTo(401);
         assertThat(getStatus(1, join, method, target)).as(target).isEqualTo(403);
@@ -279,7 +279,7 @@ class ApiSecurityTest {
         RequestLimits.DEFAULT,
         () -> "",
         null,
-        null);
+        null, List.of());
   }
 
   private static ClusterStatus getClusterOverTls(int port, Path caFile) {

@@ -1,5 +1,6 @@
 package dev.tiller.server.http;
 
+import java.util.List;
 import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.defineJob;
 import static dev.tiller.server.http.ApiFixture.parseBody;
@@ -52,7 +53,7 @@ class HeldRequestsApiTest {
             RequestLimits.DEFAULT,
             () -> "",
             HeldRequestsApiTest::readLog,
-            null);
+            null, List.of());
     http = HttpClient.newHttpClient();
     assertThat(sendRequest("/health/live").join().version()).isEqualTo(HttpClient.Version.HTTP_2);
   }

@@ -1,5 +1,6 @@
 package dev.tiller.server.http;
 
+import dev.tiller.server.secrets.SecretsKey;
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -188,6 +189,10 @@ class OpenApiContractTest {
     callOperation("deleteProvider", "sso", null, 200);
     callOperation("rotateSigningKey", "", "{\"issuer\": \"https://example.com\"}", 200);
     callOperation("getIssuer", "", null, 200);
+    callOperation("advanceCa", "", "{\"server_id\": 1, \"stage\": \"trust\", \"certificate\": \"a\", \"private_key\": \"b\"}", 400);
+    callOperation("listCurrentWorkers", "", null, 200);
+    callOperation("putSecretsKey", "", "{\"server_id\": 1, \"key\": \"%s\"}".formatted(SecretsKey.generateKey().formatKey().strip()), 200);
+    callOperation("reencryptSecrets", "", null, 400);
     callOperation("getSigningKeys", "", null, 200);
   }
 

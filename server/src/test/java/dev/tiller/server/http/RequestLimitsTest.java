@@ -210,7 +210,7 @@ class RequestLimitsTest {
             InetAddress.ofLiteral("127.0.0.1"), TestCluster.createMember(2).getHttpPort());
     listener =
         HttpApiServer.start(
-            address, null, cluster.getServer(1).getNode(), limits, () -> "", null, null);
+            address, null, cluster.getServer(1).getNode(), limits, () -> "", null, null, List.of());
   }
 
   private String awaitStatus(String token, int status) {

@@ -82,6 +82,7 @@ class WorkerListenerTest {
                 node,
                 _ -> _ -> {},
                 null,
+                new WorkerTrust(() -> null),
                 connections,
                 new WorkerConnectionLimit(1000),
                 relay,

@@ -1,5 +1,6 @@
 package dev.tiller.worker.network;
 
+import dev.tiller.protocol.enrolment.WorkerCredentials;
 import com.google.common.base.Throwables;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
@@ -23,7 +24,20 @@ public final class TlsConnector implements GatewayConnector {
   private final TlsContext tls;
   private final ExecutorEventLoop loop;
 
+  private final @Nullable WorkerCredentials credentials;
+
+  /** Its certificate is fixed, so it follows no rotation of the CA. */
   public TlsConnector(Transport transport, TlsContext tls, ExecutorEventLoop loop) {
+    this(transport, tls, null, loop);
+  }
+
+  public TlsConnector(Transport transport, WorkerCredentials credentials, ExecutorEventLoop loop) {
+    this(transport, credentials.getTlsContext(), credentials, loop);
+  }
+
+  private TlsConnector(
+      Transport transport, TlsContext tls, @Nullable WorkerCredentials credentials, ExecutorEventLoop loop) {
+    this.credentials = credentials;
     this.transport = transport;
     this.tls = tls;
     this.loop = loop;
@@ -66,7 +80,10 @@ public final class TlsConnector implements GatewayConnector {
     public void sendMessage(WorkerMessage message) {
       var connection = established;
       if (connection != null) {
-        connection.sendMessage(message);
+        connection.sendMessage(
+            credentials != null && message.hasRegistration()
+                ? message.toBuilder().setTrust(credentials.getStoredTrust()).build()
+                : message);
       }
     }
 
@@ -82,7 +99,17 @@ public final class TlsConnector implements GatewayConnector {
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
       GatewayMessage message = GatewayMessage.parseFrom(frame);
-      loop.dispatchAction(() -> listener.onMessage(message));
+      if (credentials == null || !message.hasRenewCertificate()) {
+        loop.dispatchAction(() -> listener.onMessage(message));
+        return;
+      }
+      Runnable reportTrust = () -> sendMessage(WorkerMessage.newBuilder().setTrust(credentials.getStoredTrust()).build());
+      if (message.getRenewCertificate().equals(credentials.getStoredTrust())) {
+        credentials.requestRenewal(reportTrust);
+      } else {
+        // Another server's request has been followed since.
+        reportTrust.run();
+      }
     }
 
     @Override

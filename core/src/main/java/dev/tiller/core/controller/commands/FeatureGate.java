@@ -50,6 +50,7 @@ public final class FeatureGate {
           new Feature("permissions", command -> command.getPutToken().getPermissionsCount() > 0),
           new Feature("single sign-on", command -> command.hasPutIdentityProvider() || command.hasDeleteIdentityProvider()),
           new Feature("identity", command -> command.hasRotateSigningKey() || command.getPutJob().getSpec().getTask().getHasIdentity()),
+          new Feature("rotating the secrets key", Command::hasReencryptSecrets),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

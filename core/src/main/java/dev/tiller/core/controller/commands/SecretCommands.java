@@ -1,5 +1,9 @@
 package dev.tiller.core.controller.commands;
 
+import dev.tiller.core.model.SigningKey;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.ReencryptSecrets;
+import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.CommandResult;
@@ -16,7 +20,7 @@ public final class SecretCommands {
   public static CommandResult putSecret(ProposedState proposed, Secret secret) {
     SecretStore secrets = proposed.getState().getSecrets();
     Secret old = secrets.findSecret(secret.getName());
-    if (!secrets.isKeyAccepted(secret.getKeyId())) {
+    if (!EncryptedValues.isKeyAccepted(proposed.getState(), secret.getKeyId())) {
       return Results.createError(
           Code.CONFLICT,
           "the server that took secret=%s has another secrets.key than the stored secrets need",
@@ -33,6 +37,25 @@ public final class SecretCommands {
                     .setUpdatedAtMs(proposed.getWallMillis()))
             .build());
     return Results.APPLIED.toBuilder().setCreated(old == null).build();
+  }
+
+  /** A value keeps its version and time, so no task restarts. One that has changed meanwhile stays. */
+  public static CommandResult reencryptSecrets(ProposedState proposed, ReencryptSecrets command) {
+    ClusterInfo.Builder info = proposed.getState().getClusterInfo().toBuilder().setSecretsKeyId(command.getKeyId());
+    Transaction.Builder transaction = Transaction.newBuilder();
+    for (ReencryptSecrets.Replacement replacement : command.getReplacementsList()) {
+      Secret old = proposed.getState().getSecrets().findSecret(replacement.getName());
+      if (old != null && old.getCiphertext().equals(replacement.getOldCiphertext())) {
+        transaction.addPutSecrets(old.toBuilder().setKeyId(command.getKeyId()).setCiphertext(replacement.getCiphertext()));
+      }
+      for (SigningKey.Builder key : info.getSigningKeysBuilderList()) {
+        if (key.getPrivateJwk().getCiphertext().equals(replacement.getOldCiphertext())) {
+          key.getPrivateJwkBuilder().setKeyId(command.getKeyId()).setCiphertext(replacement.getCiphertext());
+        }
+      }
+    }
+    proposed.commitTransaction(transaction.setClusterInfo(info).build());
+    return Results.APPLIED;
   }
 
   public static CommandResult deleteSecret(ProposedState proposed, DeleteSecret command) {

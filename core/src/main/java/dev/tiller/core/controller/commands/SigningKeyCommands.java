@@ -1,5 +1,6 @@
 package dev.tiller.core.controller.commands;
 
+import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
@@ -24,7 +25,7 @@ public final class SigningKeyCommands {
     String issuer = command.getIssuer().isEmpty() ? info.getIdentityIssuer() : command.getIssuer();
     if (issuer.isEmpty()) {
       return Results.createError(Code.INVALID, "the first signing key needs an issuer");
-    } else if (!proposed.getState().getSecrets().isKeyAccepted(command.getKey().getPrivateJwk().getKeyId())) {
+    } else if (!EncryptedValues.isKeyAccepted(proposed.getState(), command.getKey().getPrivateJwk().getKeyId())) {
       return Results.createError(
           Code.CONFLICT, "the server that took the request has another secrets.key than the stored secrets need");
     }

@@ -99,7 +99,7 @@ public final class IdentityEndpoints {
             .setDelayMs(Units.parseDuration("delay", request.delay(), 10 * Units.MINUTE, 0, 7 * Units.DAY))
             .setRevokesEarlierKeys(Boolean.TRUE.equals(request.revoke()));
     return exchange
-        .prepareWrite(state -> generateKey(request.algorithm() != null ? request.algorithm() : getAlgorithm(state)))
+        .prepareWrite(state -> generateKey(state, request.algorithm() != null ? request.algorithm() : getAlgorithm(state)))
         .thenCompose(key -> Results.submitAndAcknowledge(exchange, Command.newBuilder().setRotateSigningKey(command.setKey(key))));
   }
 
@@ -108,7 +108,7 @@ public final class IdentityEndpoints {
     return keys.isEmpty() ? ALGORITHMS.getFirst() : parsePublicKey(keys.getLast()).path("alg").asString();
   }
 
-  private SigningKey generateKey(String algorithm) {
+  private SigningKey generateKey(ClusterState state, String algorithm) {
     JWKGenerator<?> generator = algorithm.equals("RS256") ? new RSAKeyGenerator(2048) : new ECKeyGenerator(Curve.P_256);
     try {
       JWK key = generator.algorithm(JWSAlgorithm.parse(algorithm)).keyUse(KeyUse.SIGNATURE).keyIDFromThumbprint(true).generate();
@@ -116,7 +116,7 @@ public final class IdentityEndpoints {
           .setId(key.getKeyID())
           .setPublicJwk(key.toPublicJWK().toJSONString())
           // No stored secret has a name with a space.
-          .setPrivateJwk(keyFile.readKey().encryptSecret("signing key " + key.getKeyID(), key.toJSONString()))
+          .setPrivateJwk(keyFile.encryptSecret(state, "signing key " + key.getKeyID(), key.toJSONString()))
           .build();
     } catch (IOException | JOSEException failure) {
       throw new ProblemException(409, String.valueOf(failure.getMessage()));

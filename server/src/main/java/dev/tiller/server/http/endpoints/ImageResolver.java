@@ -111,7 +111,7 @@ public final class ImageResolver {
           SECRET_FIELD, "secret %s does not exist".formatted(secretName));
     }
     try {
-      return RegistrySecrets.parseAuthFile(secretName, keyFile.readKey().decryptSecret(secret));
+      return RegistrySecrets.parseAuthFile(secretName, keyFile.decryptSecret(secret));
     } catch (IllegalArgumentException invalid) {
       throw new InvalidFieldException(SECRET_FIELD, String.valueOf(invalid.getMessage()));
     } catch (IOException failure) {

@@ -203,7 +203,7 @@ public final class LoginEndpoints {
     if (secret == null) {
       throw new IOException("the secret that its client_secret names does not exist");
     }
-    return keyFile.readKey().decryptSecret(secret).strip();
+    return keyFile.decryptSecret(secret).strip();
   }
 
   private static CompletableFuture<Acknowledgement> logOut(Exchange exchange) {

@@ -1,5 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.server.node.ServerNode;
 import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -15,7 +16,7 @@ import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.SecretStore;
+import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.server.http.messages.Parameter;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
@@ -39,19 +40,21 @@ public final class SecretEndpoints {
   private static final Parameter<Boolean> FORCE =
       new Parameter<>("force", Boolean.class, "Deletes the secret although a job uses it.");
 
+  private final ServerNode node;
   private final SecretsKeyFile keyFile;
   private volatile String keyProblem = "";
 
-  public SecretEndpoints(SecretsKeyFile keyFile) {
+  public SecretEndpoints(ServerNode node, SecretsKeyFile keyFile) {
+    this.node = node;
     this.keyFile = keyFile;
   }
 
   /** Compares this server's key with that of the stored secrets. It reads a file. */
   public void checkKey(ClusterState state) {
-    SecretStore secrets = state.getSecrets();
+    long keyId = EncryptedValues.getKeyId(state);
     try {
       keyProblem =
-          secrets.size() == 0 || secrets.isKeyAccepted(keyFile.readKey().getId())
+          keyId == 0 || keyFile.readKey(keyId).getId() == keyId
               ? ""
               : "this server has another secrets.key than the stored secrets need";
     } catch (IOException _) {
@@ -110,7 +113,7 @@ public final class SecretEndpoints {
             MAX_VALUE_BYTES);
     Secret secret;
     try {
-      secret = keyFile.readKey().encryptSecret(name, value);
+      secret = keyFile.encryptSecret(node.getLocalState(), name, value);
     } catch (IOException failure) {
       return Results.acknowledgeRepeat(
           exchange, new ProblemException(409, String.valueOf(failure.getMessage())));

@@ -1,0 +1,59 @@
+package dev.tiller.cli.admin;
+
+import dev.tiller.cli.support.ClientOptions;
+import dev.tiller.cli.support.CommandException;
+import dev.tiller.client.Api;
+import dev.tiller.client.ApiRequest;
+import dev.tiller.client.ClientConfig;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.model.ServerStatus;
+import dev.tiller.core.model.Member;
+import dev.tiller.server.admin.ClusterFiles;
+import dev.tiller.protocol.transport.ServerAddresses;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** A client of the whole cluster, and one of each server, which trust the CAs in a cluster's directory. */
+final class ServerClients implements AutoCloseable {
+  final TillerClient cluster;
+  private final Map<Integer, TillerClient> clientsById = new LinkedHashMap<>();
+
+  ServerClients(ClientOptions options, ClusterFiles files) {
+    ClientConfig config = options.createConfig();
+    cluster = createClient(config, config.servers(), files);
+    for (ServerStatus server : cluster.execute(Api.getCluster()).servers()) {
+      Member member = Member.newBuilder().setHost(server.host()).setHttpPort(server.httpPort()).build();
+      clientsById.put(server.id(), createClient(config, List.of(URI.create(ServerAddresses.formatHttpUrl(member))), files));
+    }
+  }
+
+  private static TillerClient createClient(ClientConfig config, List<URI> servers, ClusterFiles files) {
+    return new TillerClient(new ClientConfig(servers, config.token(), files.getCaCertificateFile(), config.timeout()));
+  }
+
+  /** Sends each server the request for its id, in turn, and stops at the first failure. */
+  <T> List<T> executeOnEach(IntFunction<ApiRequest<T>> createRequest) {
+    List<T> results = new ArrayList<>();
+    clientsById.forEach((id, client) -> {
+      try {
+        results.add(client.execute(createRequest.apply(id)));
+      } catch (TillerException failure) {
+        throw new CommandException(
+            "server %d: %s. Every server must take part; repeat the command once it can, or remove it"
+                .formatted(id, failure.getMessage()));
+      }
+    });
+    return results;
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+    clientsById.values().forEach(TillerClient::close);
+  }
+}

@@ -1,0 +1,6 @@
+package dev.tiller.client.model;
+
+import java.util.List;
+
+/** The workers that are connected to one server, and have stored the CAs that it gives them. */
+public record CurrentWorkers(List<String> names) {}
