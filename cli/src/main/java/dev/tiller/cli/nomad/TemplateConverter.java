@@ -97,7 +97,7 @@ final class TemplateConverter {
     this.allowsRuntimeValues = allowsRuntimeValues;
     Matcher action =
         Pattern.compile(
-                "(?s)%s(-\\s)?(.*?)(\\s-)?%s"
+                "(?s)%s(-\\s)?((?:\\s*`[^`]*`|\\s*\"[^\"\\\\]*\")?+.*?)(\\s-)?%s"
                     .formatted(
                         Pattern.quote(template.getText("left_delimiter", "{{")),
                         Pattern.quote(template.getText("right_delimiter", "}}"))))
