@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import com.google.common.collect.Streams;
 import com.google.common.collect.Iterables;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.SigningKey;
@@ -16,7 +17,7 @@ public final class EncryptedValues {
   /** Returns the id of the key for new values, or 0 while the first value may choose it. */
   public static long getKeyId(ClusterState state) {
     long keyId = state.getClusterInfo().getSecretsKeyId();
-    return keyId != 0 ? keyId : Iterables.getFirst(listValues(state), Secret.getDefaultInstance()).getKeyId();
+    return keyId != 0 ? keyId : Streams.stream(listValues(state)).findFirst().orElse(Secret.getDefaultInstance()).getKeyId();
   }
 
   /** During a rotation the old key is accepted too, until its last value has been replaced. */
