@@ -3,12 +3,7 @@ package dev.tiller.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.client.model.Problem;
-import java.security.cert.CertificateException;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class Call {
   private static final int PREDECESSOR_UNKNOWN_STATUS = 424;
 
-  /** These refuse one delivery of a write, and not the request. A token can end between two. */
-  private static final Set<Integer> DELIVERY_REFUSAL_STATUSES =
-      Set.of(401, 408, ServerClocks.MISSING_READING_STATUS);
-
   /** Increases in the order of submission. */
   final long number;
 
@@ -36,7 +27,9 @@ final class Call {
   private final CompletableFuture<HttpReply> result;
   private final long startNanos;
   private final long serverTimeNanos;
-  private final List<Attempt> inFlight = new ArrayList<>(2);
+  private final Attempts attempts;
+  private final CertificateFailures certificateFailures = new CertificateFailures();
+  private final CallEffects effects = new CallEffects();
   private final Backoff backoff;
   private @Nullable String idempotencyKey;
 
@@ -54,22 +47,6 @@ final class Call {
   private boolean occupiesWindow;
   private boolean finished;
   private boolean behindUnknownOutcome;
-  private boolean endedAttemptMayTakeEffect;
-
-  /**
-   * Whether an attempt of this write ended without a server's answer. A proxy or the network may
-   * still deliver it, so an unknown outcome is reported only once it has expired.
-   */
-  private boolean endedAttemptMayArrive;
-
-  /**
-   * Whether a load balancer may have repeated an attempt that another server had applied. Only a
-   * refusal of the request itself, which every server would give, rules that out.
-   */
-  private boolean proxyMayHaveRepeated;
-
-  private final Set<ServerRoute> untrustedRoutes = new HashSet<>();
-  private int certificateFailureCount;
   private @Nullable ServerSearch search;
 
   /** How long servers may have worked on the attempts that have ended. */
@@ -103,6 +80,7 @@ final class Call {
     this.result = result;
     this.startNanos = dispatcher.clock.getAsLong();
     this.serverTimeNanos = request.getServerTime().toNanos();
+    this.attempts = new Attempts(this, dispatcher, request);
     this.backoff = new Backoff(dispatcher.random);
   }
 
@@ -110,65 +88,30 @@ final class Call {
     return finished;
   }
 
+  @Nullable ServerSearch findSearch() {
+    return search;
+  }
+
   boolean isInFlight() {
-    return !inFlight.isEmpty();
+    return !attempts.inFlight.isEmpty();
   }
 
   boolean mayTakeEffect() {
-    return request.write && (endedAttemptMayTakeEffect || proxyMayHaveRepeated || isInFlight());
+    return request.write && (effects.mayTakeEffect() || isInFlight());
   }
 
   private boolean hasOutstandingAttempt() {
-    return isInFlight() || endedAttemptMayArrive || proxyMayHaveRepeated;
+    return isInFlight() || effects.mayArrive() || effects.mayHaveBeenRepeated();
   }
 
   /** Returns the server of the newest live attempt, or null. */
   @Nullable ServerRoute findLiveRoute() {
-    Attempt live = findLiveAttempt();
+    Attempt live = attempts.findLiveAttempt();
     return live == null ? null : live.route;
   }
 
-  private @Nullable Attempt findLiveAttempt() {
-    for (int index = inFlight.size() - 1; index >= 0; index--) {
-      Attempt attempt = inFlight.get(index);
-      if (!attempt.abandoned && (!attempt.route.isAvoided() || isExemptFromFailover(attempt))) {
-        return attempt;
-      }
-    }
-    return null;
-  }
-
-  private boolean isExemptFromFailover(Attempt attempt) {
-    // In a slow cluster, a resend would join the end of the queue that the attempt may be in.
-    return !dispatcher.pool.hasHealthyRoute()
-        || search != null
-        || dispatcher.clock.getAsLong() - getWaitStartNanos(attempt)
-            < flow.hedgePolicy.getLatencyNanos();
-  }
-
-  /** Returns since when neither a predecessor nor the request's design explains the wait. */
-  private long getWaitStartNanos(Attempt attempt) {
-    return Math.max(attempt.sentNanos, sequence.getFirstSinceNanos()) + serverTimeNanos;
-  }
-
-  private @Nullable Attempt findAttempt(ServerRoute route) {
-    for (Attempt attempt : inFlight) {
-      if (attempt.route.equals(route)) {
-        return attempt;
-      }
-    }
-    return null;
-  }
-
-  private boolean isInFlightOn(ServerRoute route) {
-    return findAttempt(route) != null;
-  }
-
   void abandonAttempt(ServerRoute route) {
-    Attempt attempt = findAttempt(route);
-    if (attempt != null) {
-      attempt.abandoned = true;
-    }
+    attempts.abandonAttempt(route);
   }
 
   /** Gives this call a live attempt, unless it has to wait. {@code predecessor} has one. */
@@ -205,20 +148,10 @@ final class Call {
               : request.withPredecessor(Objects.requireNonNull(predecessor.idempotencyKey));
     }
     if (predecessor == null) {
-      inFlight.forEach(replaced -> sequence.abandonRoute(replaced.route));
+      attempts.inFlight.forEach(replaced -> sequence.abandonRoute(replaced.route));
     }
-    sendAttempt(route == null ? selectRoute(nowNanos) : route, cause, nowNanos);
+    sendAttempt(route == null ? attempts.selectRoute(nowNanos) : route, cause, nowNanos);
     return true;
-  }
-
-  private ServerRoute selectRoute(long nowNanos) {
-    if (search != null) {
-      return search.selectRoute(this::isInFlightOn);
-    }
-    ServerRoute answered = sequence.answeredRoute;
-    return answered != null && isInFlight() && !answered.isAvoided() && !isInFlightOn(answered)
-        ? answered
-        : dispatcher.pool.selectRoute(this::isInFlightOn, nowNanos);
   }
 
   /** A refusal for the predecessor is final for a key, so only a generated key may risk one. */
@@ -230,7 +163,7 @@ final class Call {
   }
 
   /** A request that is slow by design would occupy its slot without loading the cluster. */
-  private boolean isWindowed() {
+  boolean isWindowed() {
     return request.write && serverTimeNanos == 0;
   }
 
@@ -243,7 +176,7 @@ final class Call {
 
   private void sendAttempt(
       ServerRoute route, RetryBudget.@Nullable Cause resendCause, long nowNanos) {
-    Attempt existing = findAttempt(route);
+    Attempt existing = attempts.findAttempt(route);
     if (existing != null) {
       existing.abandoned = false;
       return;
@@ -258,15 +191,14 @@ final class Call {
     }
     var attempt = new Attempt(this, route, nowNanos, resendCause, !sequence.isFirst(this));
     sent = true;
-    inFlight.add(attempt);
+    attempts.inFlight.add(attempt);
     updateWindowSlot();
     route.transport.sendRequest(Objects.requireNonNull(sentRequest), idempotencyKey, attempt);
   }
 
   /** Returns 0 unless an attempt other than the newest may take effect. */
   long getKeyAgeMillis() {
-    return request.write
-            && (endedAttemptMayTakeEffect || proxyMayHaveRepeated || inFlight.size() > 1)
+    return request.write && (effects.mayTakeEffect() || attempts.inFlight.size() > 1)
         ? TimeUnit.NANOSECONDS.toMillis(dispatcher.clock.getAsLong() - keySentNanos)
         : 0;
   }
@@ -317,7 +249,7 @@ final class Call {
                   request,
                   dispatcher.timeout.plusNanos(getExtensionNanos()).toMillis(),
                   getLastFailure().message(),
-                  untrustedRoutes.isEmpty()
+                  certificateFailures.isEmpty()
                       ? ""
                       : "; a TLS handshake failed, so check the CA certificate (TILLER_CA_FILE)"),
           mayTakeEffect());
@@ -339,8 +271,8 @@ final class Call {
 
   /** {@link #serverTimeNanos} extends the timeout only as far as a server may have the request. */
   private long getExtensionNanos() {
-    return endedAttemptMayArrive
-            || inFlight.stream().anyMatch(attempt -> attempt.route.transport.isConnected())
+    return effects.mayArrive()
+            || attempts.inFlight.stream().anyMatch(attempt -> attempt.route.transport.isConnected())
         ? serverTimeNanos
         : Math.min(serverTimeNanos, endedAttemptNanos);
   }
@@ -350,9 +282,9 @@ final class Call {
     if (finished || !sequence.isFirst(this)) {
       return;
     }
-    Attempt live = findLiveAttempt();
+    Attempt live = attempts.findLiveAttempt();
     if (live != null) {
-      probeIfLate(live, nowNanos);
+      attempts.probeIfLate(live, nowNanos);
       hedgeIfDue(live, nowNanos);
     } else if (registryFailureNanos > 0
         && !hasOutstandingAttempt()
@@ -362,29 +294,20 @@ final class Call {
     sequence.sendReadyCalls();
   }
 
-  private void probeIfLate(Attempt attempt, long nowNanos) {
-    long ageNanos = nowNanos - attempt.sentNanos - serverTimeNanos;
-    long delayNanos = flow.hedgePolicy.getDelayNanos();
-    if (ageNanos >= Math.max(delayNanos, 2 * attempt.probedAgeNanos)) {
-      attempt.probedAgeNanos = ageNanos;
-      dispatcher.prober.probeRoute(attempt.route, delayNanos, nowNanos);
-    }
-  }
-
   private void hedgeIfDue(Attempt attempt, long nowNanos) {
-    Attempt latest = inFlight.getLast();
+    Attempt latest = attempts.inFlight.getLast();
     RetryBudget.Cause cause =
-        flow.hedgePolicy.findHedgeCause(latest, getWaitStartNanos(latest), nowNanos);
+        flow.hedgePolicy.findHedgeCause(latest, attempts.getWaitStartNanos(latest), nowNanos);
     // Attempts on a majority include one on a healthy server.
     if (cause == null
         || pendingRefusal != null
         || registryFailureNanos > 0
-        || inFlight.size() > Math.max(1, dispatcher.pool.routes.size() / 2)) {
+        || attempts.inFlight.size() > Math.max(1, dispatcher.pool.routes.size() / 2)) {
       return;
     }
     ServerRoute route =
         dispatcher.pool.selectHedgeRoute(
-            other -> isInFlightOn(other) || (search != null && !search.isRemaining(other)),
+            other -> attempts.isInFlightOn(other) || (search != null && !search.isRemaining(other)),
             flow.hedgePolicy::getNewestAnsweredNanos);
     if (route == null) {
       return;
@@ -399,12 +322,14 @@ final class Call {
   }
 
   void recordAmbiguousRefusal(Attempt attempt) {
-    proxyMayHaveRepeated |= inFlight.contains(attempt);
+    if (attempts.inFlight.contains(attempt)) {
+      effects.recordAmbiguousRefusal();
+    }
   }
 
   void handleReply(Attempt attempt, HttpReply reply) {
     // An attempt is missing if it had a key that the cluster has refused.
-    if (!inFlight.remove(attempt)) {
+    if (!attempts.inFlight.remove(attempt)) {
       return;
     }
     updateWindowSlot();
@@ -414,7 +339,7 @@ final class Call {
       handleTransientProblem(attempt, reply, nowNanos);
     } else {
       attempt.route.recordPreference(reply);
-      recordAnswer(attempt, nowNanos);
+      attempts.recordAnswer(attempt, nowNanos);
       if (!finished) {
         handleAnswer(attempt, reply);
       }
@@ -429,11 +354,11 @@ final class Call {
       (status == 429 ? dispatcher.overloadedCount : dispatcher.unavailableCount).incrementAndGet();
     }
     if ((status == 429 || status == 503) && problem.field() != null) {
-      proxyMayHaveRepeated = false;
+      effects.recordRequestRefusal();
       // The cause is what the field names, such as an image's registry. The server is healthy.
       registryFailureNanos = Math.max(registryFailureNanos, nowNanos - attempt.sentNanos + 1);
       // The other attempts are likely to end the same way, so wait for them.
-      inFlight.forEach(other -> other.abandoned = false);
+      attempts.inFlight.forEach(other -> other.abandoned = false);
       backoff.recordOwnRefusal(nowNanos);
     } else if (status == 429) {
       flow.lastFailure = Objects.requireNonNull(lastFailure);
@@ -453,49 +378,6 @@ final class Call {
     }
   }
 
-  private void recordAnswer(Attempt attempt, long nowNanos) {
-    dispatcher.newestAnsweredNanos = Math.max(dispatcher.newestAnsweredNanos, attempt.sentNanos);
-    if (serverTimeNanos == 0) {
-      flow.hedgePolicy.recordAnswer(attempt, nowNanos);
-    }
-    if (request.write
-        && dispatcher.pool.isDegraded()
-        && attempt.sentNanos > attempt.route.getAvoidedNanos()) {
-      dispatcher.pool.restoreRoute(attempt.route, nowNanos);
-    }
-    if (finished) {
-      return;
-    }
-    sequence.answeredRoute = attempt.route;
-    if (attempt.behindPredecessor) {
-      flow.recordSuccessorLatency(nowNanos - attempt.sentNanos, sequence.size());
-    }
-    boolean duplicated = false;
-    for (Attempt other : inFlight) {
-      if (other.sentNanos < attempt.sentNanos) {
-        handleLostRace(other, attempt, nowNanos);
-      }
-      duplicated |= !other.route.isAvoided();
-    }
-    dispatcher.retryBudget.recordAnswer(duplicated ? null : attempt.resendCause);
-    if (isWindowed()) {
-      flow.window.recordAnswer(request, nowNanos - attempt.sentNanos);
-    }
-  }
-
-  private void handleLostRace(Attempt loser, Attempt winner, long nowNanos) {
-    if (winner.behindPredecessor
-        || flow.hedgePolicy.getNewestAnsweredNanos(loser.route) > loser.sentNanos) {
-      return;
-    }
-    // A speculative hedge proves little: after an election, either attempt may be answered first.
-    if (!loser.abandoned) {
-      sequence.abandonRoute(loser.route);
-    } else if (nowNanos - loser.sentNanos > dispatcher.getNegligibleDelayNanos()) {
-      dispatcher.pool.markSlow(loser.route, nowNanos);
-    }
-  }
-
   @SuppressWarnings("ReferenceEquality")
   private void handleAnswer(Attempt attempt, HttpReply reply) {
     int status = reply.status();
@@ -511,7 +393,7 @@ final class Call {
       return;
     }
     Problem problem = recordProblem(attempt, reply);
-    proxyMayHaveRepeated &= DELIVERY_REFUSAL_STATUSES.contains(status);
+    effects.recordRefusal(status);
     if (status == PREDECESSOR_UNKNOWN_STATUS && sentRequest != request) {
       replaceKey();
     } else if (reply.headers().contains(ApiHeaders.FINAL_REFUSAL, "true")) {
@@ -535,10 +417,9 @@ final class Call {
 
   /** The cluster has refused this key for good, so the call waits to start again with another. */
   private void replaceKey() {
-    inFlight.clear();
+    attempts.inFlight.clear();
     updateWindowSlot();
-    endedAttemptMayTakeEffect = false;
-    endedAttemptMayArrive = false;
+    effects.recordRefusedKey();
     refusedPredecessorKey = Objects.requireNonNull(sentRequest).getPredecessorKey();
     sentRequest = null;
     idempotencyKey =
@@ -549,33 +430,24 @@ final class Call {
   }
 
   void handleFailure(Attempt attempt, Throwable cause, boolean transmitted) {
-    if (!inFlight.remove(attempt)) {
+    if (!attempts.inFlight.remove(attempt)) {
       return;
     }
     updateWindowSlot();
     long nowNanos = dispatcher.clock.getAsLong();
-    endedAttemptMayTakeEffect |= transmitted;
-    endedAttemptMayArrive |= transmitted && request.write;
+    effects.recordEndedAttempt(transmitted, transmitted && request.write);
     endedAttemptNanos += transmitted ? nowNanos - attempt.sentNanos : 0;
     if (lastFailure == null || lastFailure.problem() == null) {
       lastFailure = AttemptFailure.fromException(attempt.route, cause);
     }
-    if (ExceptionUtils.indexOfType(cause, CertificateException.class) >= 0) {
-      certificateFailureCount++;
-      untrustedRoutes.add(attempt.route);
-    }
-    // The CA certificate is wrong only if it fits no connected server, and not a majority.
-    if (certificateFailureCount >= dispatcher.pool.routes.size()
-        && 2 * untrustedRoutes.size() > dispatcher.pool.routes.size()
-        && !endedAttemptMayArrive
-        && dispatcher.pool.routes.stream().noneMatch(route -> route.transport.isConnected())) {
+    certificateFailures.recordFailure(attempt.route, cause);
+    if (certificateFailures.indicatesWrongCa(dispatcher.pool.routes) && !effects.mayArrive()) {
       failCall(
           "TLS handshake failed; check the CA certificate (TILLER_CA_FILE): %s: %s"
               .formatted(attempt.route.name, ExceptionUtils.getRootCause(cause).getMessage()),
           request.write
-              && (endedAttemptMayTakeEffect
-                  || proxyMayHaveRepeated
-                  || inFlight.stream()
+              && (effects.mayTakeEffect()
+                  || attempts.inFlight.stream()
                       .anyMatch(other -> other.route.transport.mayHaveSent(other))));
     } else {
       recordServerFailure(attempt, nowNanos);
@@ -615,9 +487,9 @@ final class Call {
   private Problem recordProblem(Attempt attempt, HttpReply reply) {
     Problem problem = AttemptFailure.parseProblem(reply);
     lastFailure = new AttemptFailure(attempt.route.name + ": " + problem.detail(), problem);
-    endedAttemptMayTakeEffect |= problem.outcome() == Problem.Outcome.UNKNOWN;
-    endedAttemptMayArrive |=
-        request.write && reply.status() >= 500 && AttemptFailure.isForeign(problem);
+    effects.recordEndedAttempt(
+        problem.outcome() == Problem.Outcome.UNKNOWN,
+        request.write && reply.status() >= 500 && AttemptFailure.isForeign(problem));
     return problem;
   }
 
@@ -635,7 +507,7 @@ final class Call {
   void failCall(String message, boolean outcomeUnknown) {
     if (!finished) {
       // A server continues a write or a plan for as long as its stream is open.
-      inFlight.forEach(attempt -> attempt.route.transport.cancelRequest(attempt));
+      attempts.inFlight.forEach(attempt -> attempt.route.transport.cancelRequest(attempt));
       finishCall(outcomeUnknown);
       result.completeExceptionally(
           new TillerException(message, getLastFailure().problem(), outcomeUnknown));

@@ -59,6 +59,7 @@ final class BatchSubmission {
                   .thenCompose(itemNumber -> prepareChange.apply(item, itemNumber))));
     }
     return exchange
+        .getSubmitter()
         .beginBatch()
         .thenCompose(_ -> new BatchSubmission(exchange, prepared).submitNextWindow());
   }
@@ -106,6 +107,7 @@ final class BatchSubmission {
     }
     PreparedItem item = items.get(index);
     return exchange
+        .getSubmitter()
         .skipItem(index + 1, failure)
         .thenApply(earlier ->
             Results.renderRepeatedChange(exchange, item.namespace(), item.name(), earlier));

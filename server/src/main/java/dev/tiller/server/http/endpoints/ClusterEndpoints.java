@@ -1,6 +1,5 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -21,11 +20,13 @@ import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
 import dev.tiller.core.model.ReleaseHold;
 import dev.tiller.core.model.RemoveServer;
+import dev.tiller.core.model.Token;
 import dev.tiller.core.model.TransferLeader;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.snapshot.Snapshot;
 import dev.tiller.server.http.messages.Content;
 import dev.tiller.server.http.messages.StreamedContent;
+import dev.tiller.server.http.routing.AuditedWrite;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
@@ -81,7 +82,8 @@ public final class ClusterEndpoints {
                 "List repairs and rejections, newest first")
             .buildPaged(Repair.class, ClusterEndpoints::listRepairs),
         Route.defineRoute(
-                "GET", "/v1/cluster/backup", ADMIN, "getBackup", "Download a consistent snapshot").withPermission(Token.Permission.BACKUP)
+                "GET", "/v1/cluster/backup", ADMIN, "getBackup", "Download a consistent snapshot")
+            .withPermission(Token.Permission.BACKUP)
             .buildStream(
                 Content.BINARY, exchange -> exchange.scanState(ClusterEndpoints::createBackup)),
         Route.defineRoute("POST", "/v1/cluster/servers", ADMIN, "addServer", "Add a running server")
@@ -197,7 +199,7 @@ public final class ClusterEndpoints {
         command.getAddServer().getMember().getId()
             + command.getRemoveServer().getServerId()
             + command.getTransferLeader().getServerId();
-    return exchange
+    return new AuditedWrite(exchange)
         .submitMembershipCommand(
             AuditRecord.newBuilder()
                 .setAction(ApiJson.formatEnum(command.getKindCase()))

@@ -1,6 +1,5 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,11 +12,13 @@ import dev.tiller.client.model.TaskInfo;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.model.Token;
 import dev.tiller.protocol.wire.ExecInput;
 import dev.tiller.protocol.wire.ExecOutput;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.server.http.messages.ProblemException;
+import dev.tiller.server.http.routing.AuditedWrite;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.Fields;
@@ -47,7 +48,8 @@ public final class ExecEndpoints {
                 "/v1/tasks/{id}/exec",
                 DEPLOY,
                 "execInTask",
-                "Start or continue a command in a task").withPermission(Token.Permission.EXEC)
+                "Start or continue a command in a task")
+            .withPermission(Token.Permission.EXEC)
             .withBody(ExecRequest.class)
             .buildJson(ExecResponse.class, this::execInTask));
   }
@@ -62,7 +64,7 @@ public final class ExecEndpoints {
         .thenCompose(task -> recordStart(exchange, task, input).thenApply(_ -> task))
         .thenCompose(task -> {
           if (input.getCommandCount() > 0) {
-            exchange.checkClientIsWaiting();
+            exchange.getSubmitter().checkClientIsWaiting();
           }
           return tasks.askWorker(exchange, task, LogRequest.newBuilder().setExec(input));
         })
@@ -90,7 +92,7 @@ public final class ExecEndpoints {
 
   /** An earlier start with the same key may have run its command before the task ended. */
   private static Throwable describeMissingTask(Exchange exchange, Throwable failure) {
-    if (!exchange.hasEarlierAuditRecord()) {
+    if (!new AuditedWrite(exchange).hasEarlierAuditRecord()) {
       return failure;
     }
     Problem problem = ProblemException.describeFailure(failure);
@@ -123,7 +125,9 @@ public final class ExecEndpoints {
     ExecInput input =
         builder
             .setSessionId(
-                start ? exchange.createRequestId() : Fields.parseName("session", request.session()))
+                start
+                    ? exchange.getSubmitter().createRequestId()
+                    : Fields.parseName("session", request.session()))
             .addAllCommand(command)
             .setStdinOffset(requireNonNullElse(request.stdinOffset(), 0L))
             .setStdin(
@@ -150,12 +154,13 @@ public final class ExecEndpoints {
       Exchange exchange, TaskInfo task, ExecInput input) {
     return input.getCommandCount() == 0
         ? CompletableFuture.completedFuture(true)
-        : exchange.recordAudit(
-            AuditRecord.newBuilder()
-                .setAction("exec_task")
-                .setNamespace(task.namespace())
-                .setSubject(task.job())
-                .setDetail("task=%d program=%s".formatted(task.id(), input.getCommand(0))));
+        : new AuditedWrite(exchange)
+            .recordAudit(
+                AuditRecord.newBuilder()
+                    .setAction("exec_task")
+                    .setNamespace(task.namespace())
+                    .setSubject(task.job())
+                    .setDetail("task=%d program=%s".formatted(task.id(), input.getCommand(0))));
   }
 
   private static ExecResponse renderOutput(ExecInput input, LogChunk reply) {

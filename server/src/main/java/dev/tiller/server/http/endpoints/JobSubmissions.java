@@ -37,14 +37,14 @@ final class JobSubmissions {
     if (!ImageResolver.needsRegistry(command.getSpec().getTask())) {
       return CompletableFuture.completedFuture(new PreparedChange(unresolved));
     }
-    CommandResult known = exchange.findEarlierResult(itemNumber);
+    CommandResult known = exchange.getSubmitter().findEarlierResult(itemNumber);
     if (known != null) {
       return CompletableFuture.completedFuture(new PreparedChange(unresolved, known, List.of()));
     }
     // The predecessor may store the digest that this change keeps.
     CompletableFuture<?> predecessor =
         ImageResolver.keepsDigests(exchange)
-            ? exchange.awaitPredecessor()
+            ? exchange.getSubmitter().awaitPredecessor()
             : CompletableFuture.completedFuture(true);
     return predecessor
         .thenCompose(_ -> images.resolveImages(exchange, command.getSpec()))
@@ -55,6 +55,7 @@ final class JobSubmissions {
                 resolution.warnings()))
         .exceptionallyCompose(failure ->
             exchange
+                .getSubmitter()
                 .recoverEarlierResult(itemNumber, failure)
                 .thenApply(earlier -> new PreparedChange(unresolved, earlier, List.of())));
   }

@@ -1,6 +1,5 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.DEPLOY;
 
 import dev.tiller.client.json.InvalidFieldException;
@@ -21,6 +20,7 @@ import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.StopJob;
+import dev.tiller.core.model.Token;
 import dev.tiller.server.http.messages.Parameter;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
@@ -67,7 +67,8 @@ public final class JobWriteEndpoints {
         Route.defineRoute("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
             .withParameters(PURGE, FORCE, EXPECTED_VERSION)
             .buildJson(JobChange.class, JobWriteEndpoints::stopJob),
-        Route.defineRoute("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count").withPermission(Token.Permission.SCALE)
+        Route.defineRoute("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count")
+            .withPermission(Token.Permission.SCALE)
             .withParameters(EXPECTED_VERSION)
             .withBody(ScaleRequest.class)
             .buildJson(JobChange.class, JobWriteEndpoints::scaleJob),
@@ -142,6 +143,7 @@ public final class JobWriteEndpoints {
     } catch (InvalidFieldException | ProblemException invalid) {
       // An earlier attempt may have met another max_lease, or a token with more namespaces.
       return exchange
+          .getSubmitter()
           .recoverEarlierResult(0, invalid)
           .thenApply(earlier ->
               Results.renderRepeatedChange(

@@ -26,7 +26,7 @@ record PreparedChange(
   CompletableFuture<JobChange> submitChange(Exchange exchange, int itemNumber) {
     CompletableFuture<CommandResult> decided =
         earlierResult == null
-            ? exchange.submitItem(command, itemNumber)
+            ? exchange.getSubmitter().submitItem(command, itemNumber)
             : CompletableFuture.completedFuture(earlierResult)
                 .thenApply(ProblemException::requireSuccess);
     return decided.thenApply(result -> {

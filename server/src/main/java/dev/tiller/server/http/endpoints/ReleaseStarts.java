@@ -80,8 +80,10 @@ final class ReleaseStarts {
     CompletableFuture<CheckedStart> checked =
         exchange
             .readState(state -> requireNoRunningRevert(exchange, state))
-            .thenCompose(
-                _ -> exchange.submitItem(ReleaseEndpoints.createHalt(exchange), HALT_ITEM_NUMBER))
+            .thenCompose(_ ->
+                exchange
+                    .getSubmitter()
+                    .submitItem(ReleaseEndpoints.createHalt(exchange), HALT_ITEM_NUMBER))
             .thenCompose(_ -> exchange.prepareWrite(state -> checkRevert(exchange, state)));
     return startRelease(exchange, checked, maxParallelJobs);
   }
@@ -103,6 +105,7 @@ final class ReleaseStarts {
         .thenCompose(start -> submitStart(exchange, start, maxParallelJobs))
         .exceptionallyCompose(failure ->
             exchange
+                .getSubmitter()
                 .recoverEarlierResult(0, failure)
                 .thenApply(ProblemException::requireSuccess)
                 .thenApply(result -> renderStart(result, List.of())));

@@ -195,6 +195,7 @@ final class ReleaseUploads {
     ReleaseCommand.Builder command =
         ReleaseCommand.newBuilder().setName(releaseName).setStage(stages.get(index));
     return exchange
+        .getSubmitter()
         .submitItem(Command.newBuilder().setRelease(command), index + 1)
         .thenCompose(_ -> submitStages(index + 1));
   }

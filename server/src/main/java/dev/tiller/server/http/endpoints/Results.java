@@ -25,6 +25,7 @@ final class Results {
   static CompletableFuture<Acknowledgement> acknowledgeRepeat(
       Exchange exchange, Throwable failure) {
     return exchange
+        .getSubmitter()
         .recoverEarlierResult(0, failure)
         .thenApply(ProblemException::requireSuccess)
         .thenApply(Results::renderAcknowledgement);

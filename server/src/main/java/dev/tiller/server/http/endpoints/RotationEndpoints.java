@@ -20,9 +20,10 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.server.config.ServerCredentials;
-import dev.tiller.server.http.messages.ProblemException;
-import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.ProblemException;
+import dev.tiller.server.http.routing.AuditedWrite;
+import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.secrets.SecretsKey;
@@ -39,10 +40,14 @@ import org.jspecify.annotations.Nullable;
  * is in the log or in a backup.
  */
 public record RotationEndpoints(
-    int serverId, ServerCredentials credentials, Supplier<List<String>> listCurrentWorkers, SecretsKeyFile keyFile) {
+    int serverId,
+    ServerCredentials credentials,
+    Supplier<List<String>> listCurrentWorkers,
+    SecretsKeyFile keyFile) {
   private static final int MAX_REENCRYPTED_BYTES = 256 << 10;
   private static final int MAX_REENCRYPTED_COUNT = 256;
-  private static final Parameter<Long> KEY_ID = new Parameter<>("key_id", Long.class, "The id of the new key.");
+  private static final Parameter<Long> KEY_ID =
+      new Parameter<>("key_id", Long.class, "The id of the new key.");
 
   /** Changes this server's files. It can be repeated. */
   private interface LocalStep {
@@ -51,15 +56,37 @@ public record RotationEndpoints(
 
   public List<Route> createRoutes() {
     return List.of(
-        Route.defineRoute("PUT", "/v1/cluster/ca", ADMIN, "advanceCa", "Take this server to a stage of a CA's rotation")
+        Route.defineRoute(
+                "PUT",
+                "/v1/cluster/ca",
+                ADMIN,
+                "advanceCa",
+                "Take this server to a stage of a CA's rotation")
             .withBody(CaRotationStep.class)
             .buildJson(Acknowledgement.class, this::advanceCa),
-        Route.defineRoute("GET", "/v1/cluster/ca/workers", ADMIN, "listCurrentWorkers", "List this server's workers that have its CAs")
-            .buildJson(CurrentWorkers.class, exchange -> exchange.scanState(_ -> new CurrentWorkers(listCurrentWorkers.get()))),
-        Route.defineRoute("PUT", "/v1/cluster/secrets-key", ADMIN, "putSecretsKey", "Give this server a secrets key")
+        Route.defineRoute(
+                "GET",
+                "/v1/cluster/ca/workers",
+                ADMIN,
+                "listCurrentWorkers",
+                "List this server's workers that have its CAs")
+            .buildJson(
+                CurrentWorkers.class,
+                exchange -> exchange.scanState(_ -> new CurrentWorkers(listCurrentWorkers.get()))),
+        Route.defineRoute(
+                "PUT",
+                "/v1/cluster/secrets-key",
+                ADMIN,
+                "putSecretsKey",
+                "Give this server a secrets key")
             .withBody(SecretsKeyStep.class)
             .buildJson(Acknowledgement.class, this::putSecretsKey),
-        Route.defineRoute("POST", "/v1/cluster/secrets-key/reencrypt", ADMIN, "reencryptSecrets", "Encrypt some secrets with a new key")
+        Route.defineRoute(
+                "POST",
+                "/v1/cluster/secrets-key/reencrypt",
+                ADMIN,
+                "reencryptSecrets",
+                "Encrypt some secrets with a new key")
             .withParameters(KEY_ID)
             .buildJson(Reencryption.class, this::reencryptSecrets));
   }
@@ -72,7 +99,9 @@ public record RotationEndpoints(
     return runLocalStep(
         exchange,
         step.serverId(),
-        AuditRecord.newBuilder().setAction("rotate_ca").setDetail("stage=" + ApiJson.formatEnum(stage)),
+        AuditRecord.newBuilder()
+            .setAction("rotate_ca")
+            .setDetail("stage=" + ApiJson.formatEnum(stage)),
         _ -> {
           try {
             credentials.advanceRotation(CertificateAuthority.parse(certificate, privateKey), stage);
@@ -92,7 +121,9 @@ public record RotationEndpoints(
     return runLocalStep(
         exchange,
         step.serverId(),
-        AuditRecord.newBuilder().setAction("rotate_secrets_key").setDetail("exclusive=" + isExclusive),
+        AuditRecord.newBuilder()
+            .setAction("rotate_secrets_key")
+            .setDetail("exclusive=" + isExclusive),
         state -> {
           if (!isExclusive) {
             keyFile.addKey(key);
@@ -108,9 +139,10 @@ public record RotationEndpoints(
   private CompletableFuture<Acknowledgement> runLocalStep(
       Exchange exchange, @Nullable Integer targetId, AuditRecord.Builder audit, LocalStep step) {
     if (Fields.requirePresent("server_id", targetId) != serverId) {
-      throw new ProblemException(409, "this is server %d, not server %d".formatted(serverId, targetId));
+      throw new ProblemException(
+          409, "this is server %d, not server %d".formatted(serverId, targetId));
     }
-    return exchange
+    return new AuditedWrite(exchange)
         .recordAudit(audit.setSubject("server-" + serverId))
         .thenCompose(_ ->
             exchange.prepareWrite(state -> {
@@ -118,7 +150,8 @@ public record RotationEndpoints(
                 step.run(state);
                 return new Acknowledgement(ChangeOutcome.UPDATED);
               } catch (IOException | IllegalStateException failure) {
-                throw new ProblemException(409, "server %d: %s".formatted(serverId, failure.getMessage()));
+                throw new ProblemException(
+                    409, "server %d: %s".formatted(serverId, failure.getMessage()));
               }
             }));
   }
@@ -130,8 +163,11 @@ public record RotationEndpoints(
         .thenCompose(state ->
             exchange
                 .prepareWrite(_ -> createReplacements(state, keyId))
-                .thenCompose(command -> exchange.submitCommand(Command.newBuilder().setReencryptSecrets(command)))
-                .thenApply(_ -> new Reencryption(Iterables.size(EncryptedValues.listValuesOfOtherKeys(state, keyId)))));
+                .thenCompose(command ->
+                    exchange.submitCommand(Command.newBuilder().setReencryptSecrets(command)))
+                .thenApply(_ ->
+                    new Reencryption(
+                        Iterables.size(EncryptedValues.listValuesOfOtherKeys(state, keyId)))));
   }
 
   private ReencryptSecrets.Builder createReplacements(ClusterState state, long keyId) {
@@ -143,7 +179,8 @@ public record RotationEndpoints(
       }
       int byteCount = 0;
       for (Secret old : EncryptedValues.listValuesOfOtherKeys(state, keyId)) {
-        if (byteCount >= MAX_REENCRYPTED_BYTES || command.getReplacementsCount() == MAX_REENCRYPTED_COUNT) {
+        if (byteCount >= MAX_REENCRYPTED_BYTES
+            || command.getReplacementsCount() == MAX_REENCRYPTED_COUNT) {
           break;
         }
         byteCount += 2 * old.getSerializedSize();
@@ -151,7 +188,8 @@ public record RotationEndpoints(
             .addReplacementsBuilder()
             .setName(old.getName())
             .setOldCiphertext(old.getCiphertext())
-            .setCiphertext(key.encryptSecret(old.getName(), keyFile.decryptSecret(old)).getCiphertext());
+            .setCiphertext(
+                key.encryptSecret(old.getName(), keyFile.decryptSecret(old)).getCiphertext());
       }
       return command;
     } catch (IOException failure) {

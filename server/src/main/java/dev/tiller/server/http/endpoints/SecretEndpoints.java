@@ -1,6 +1,5 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.server.node.ServerNode;
 import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -15,14 +14,15 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.EncryptedValues;
+import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.messages.Parameter;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.Fields;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import dev.tiller.server.templates.FileTemplate;
 import java.io.IOException;
@@ -129,6 +129,7 @@ public final class SecretEndpoints {
       return Results.submitAndAcknowledge(exchange, command);
     }
     return exchange
+        .getSubmitter()
         .awaitPredecessor()
         .thenCompose(_ -> exchange.prepareWrite(state -> findUser(state, name)))
         .thenCompose(user ->

@@ -1,31 +1,19 @@
 package dev.tiller.server.http.routing;
 
-import static dev.tiller.client.json.InvalidFieldException.findNearestName;
-import static dev.tiller.client.json.InvalidFieldException.quoteValue;
-
 import com.google.common.collect.Iterables;
-import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
-import dev.tiller.core.controller.commands.KeyRetention;
-import dev.tiller.core.controller.commands.MembershipRequests;
 import dev.tiller.core.fairness.Flow;
-import dev.tiller.core.model.AuditRecord;
-import dev.tiller.core.model.BeginBatch;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.core.model.Namespaces;
-import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.http.limits.ReadLane;
 import dev.tiller.server.http.messages.Caller;
 import dev.tiller.server.http.messages.Parameter;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.http.views.Visibility;
-import dev.tiller.server.http.writes.AuditRecords;
 import dev.tiller.server.http.writes.ServerClock;
 import dev.tiller.server.http.writes.WriteRequest;
 import dev.tiller.server.node.ServerNode;
@@ -35,11 +23,9 @@ import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -58,11 +44,7 @@ public final class Exchange {
   /** A read of more records is a scan. */
   public static final int MAX_LOOKUP_RECORD_COUNT = 5000;
 
-  private static final int AUDIT_ITEM_NUMBER = 1;
-  private static final Map<CommandResult.Code, Integer> ITEM_NUMBERS_BY_CODE =
-      Map.of(CommandResult.Code.APPLIED, 2, CommandResult.Code.UNCHANGED, 3);
-
-  private final Route route;
+  final Route route;
   private final String pathVariable;
   private final MultiMap query;
   private final HttpServerRequest request;
@@ -72,11 +54,10 @@ public final class Exchange {
   private final Caller caller;
   private final Flow flow;
   private final RequestBody body;
-  private final ServerNode node;
-  private final Executor eventLoop;
-  private final RequestResources resources;
-  private final LongSupplier pausedNanos;
-  private final ServerClock.Deadline deadline;
+  final ServerNode node;
+  final Executor eventLoop;
+  final RequestResources resources;
+  private final @Nullable CommandSubmitter submitter;
   private final long startNanos = System.nanoTime();
   private @Nullable String entityTag;
   private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
@@ -93,12 +74,10 @@ public final class Exchange {
       RequestResources resources,
       LongSupplier pausedNanos,
       ServerClock.Deadline deadline) {
-    this.deadline = deadline;
-    this.pausedNanos = pausedNanos;
     this.route = route;
     this.pathVariable = pathVariable;
-    this.query = parseQuery(request);
     this.request = request;
+    this.query = QueryParameters.parseQuery(request);
     this.response = request.response();
     this.caller = caller;
     this.flow = flow;
@@ -107,12 +86,13 @@ public final class Exchange {
     this.eventLoop = eventLoop;
     this.resources = resources;
     if (route.role != null) {
-      query.names().forEach(this::checkParameterName);
+      QueryParameters.checkNames(route, query);
     }
     write =
         route.isWrite()
             ? new WriteRequest(caller, request.headers(), route.takesPrecondition())
             : null;
+    submitter = write == null ? null : new CommandSubmitter(this, write, pausedNanos, deadline);
     try {
       scope =
           new NamespaceScope(
@@ -221,11 +201,6 @@ public final class Exchange {
     if (write != null) {
       write.addToHash(part);
     }
-  }
-
-  /** Returns a name that only a repeat of this write has too. */
-  public String createRequestId() {
-    return Objects.requireNonNull(write).createRequestId();
   }
 
   /** Gives the response an ETag. */
@@ -379,263 +354,26 @@ public final class Exchange {
    * Submits the request's command. The result fails with a problem unless the command succeeded.
    */
   public CompletableFuture<CommandResult> submitCommand(Command.Builder command) {
-    return submitItem(command, 0);
+    return getSubmitter().submitItem(command, 0);
   }
 
-  /**
-   * Decides the key and the predecessor of a batch before any of its items, so that a key that was
-   * used for another request changes nothing.
-   */
-  public CompletableFuture<?> beginBatch() {
-    return Objects.requireNonNull(write).hasKeyOrPredecessor()
-        ? submitCommand(createUnauditedCommand())
-        : CompletableFuture.completedFuture(true);
-  }
-
-  /**
-   * Completes once the predecessor is decided, for a write that reads the state before it submits
-   * its command. If the predecessor is unknown, it fails, and the refusal is final for the key.
-   */
-  public CompletableFuture<?> awaitPredecessor() {
-    WriteRequest request = Objects.requireNonNull(write);
-    if (!request.hasPredecessor() || findEarlierResult(0) != null) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return submitItem(createUnauditedCommand(), WriteRequest.PREDECESSOR_ITEM_NUMBER)
-        .exceptionallyCompose(failure -> {
-          CommandResult result = findEarlierResult(WriteRequest.PREDECESSOR_ITEM_NUMBER);
-          if (result == null || result.getCode() != CommandResult.Code.PREDECESSOR_UNKNOWN) {
-            return CompletableFuture.failedFuture(failure);
-          }
-          request.markPredecessorUnknown();
-          return submitCommand(createEmptyCommand());
-        });
-  }
-
-  /** Returns this server's record of the result of an earlier write with the same key, if any. */
-  public @Nullable CommandResult findEarlierResult(int itemNumber) {
-    return Objects.requireNonNull(write).findResult(node.getLocalState(), itemNumber);
-  }
-
-  /**
-   * For a write that this server could not submit: returns the result of an earlier write with the
-   * same key, or fails with {@code failure}.
-   */
-  public CompletableFuture<CommandResult> recoverEarlierResult(int itemNumber, Throwable failure) {
-    if (!Objects.requireNonNull(write).hasKeyOrPredecessor()) {
-      return CompletableFuture.failedFuture(failure);
-    }
-    // The local state may have lacked that result, which one after a read barrier has.
-    return readState(_ -> Optional.ofNullable(findEarlierResult(itemNumber)))
-        .thenCompose(earlier ->
-            earlier
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+  /** Only a write has one. */
+  public CommandSubmitter getSubmitter() {
+    return Objects.requireNonNull(submitter);
   }
 
   boolean isKeyRefused() {
     return write != null && write.isKeyRefused(node.getLocalState());
   }
 
-  /** Submits an item of a batch. {@code itemNumber} counts from 1, and gives it its own key. */
-  public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemNumber) {
-    WriteRequest request = Objects.requireNonNull(write);
-    ClusterState state = node.getLocalState();
-    CommandResult earlier =
-        request.getKeyAgeMillis() > 0 && node.isAcceptingRequests()
-            ? request.findResult(state, itemNumber)
-            : null;
-    if (earlier != null) {
-      // The leader could drop the record before the command reaches it.
-      return CompletableFuture.completedFuture(earlier).thenApply(ProblemException::requireSuccess);
-    }
-    long keyAgeMillis =
-        request.getKeyAgeMillis()
-            + deadline.transitMillis()
-            + TimeUnit.NANOSECONDS.toMillis(
-                System.nanoTime() - startNanos + pausedNanos.getAsLong());
-    if (resources.idempotencyRetention.mayHaveExpired(state, keyAgeMillis)
-        && request.isKeyMissing(state, itemNumber)) {
-      return CompletableFuture.failedFuture(
-          new ProblemException(
-              409,
-              "Idempotency-Key was first sent %d ms ago, so the result of an earlier attempt may have expired"
-                  .formatted(keyAgeMillis),
-              /* outcomeUnknown= */ true));
-    }
-    return CompletableFuture.completedFuture(command)
-        .thenCompose(_ -> forwardItem(command, itemNumber));
-  }
-
-  /**
-   * Uses the key of a batch's item without a change, so that a repeat of it gets BATCH_BEGUN, and
-   * fails with {@code failure}. If another attempt has decided the item, returns that result.
-   */
-  public CompletableFuture<CommandResult> skipItem(int itemNumber, Throwable failure) {
-    if (!Objects.requireNonNull(write).hasKeyOrPredecessor()) {
-      return CompletableFuture.failedFuture(failure);
-    }
-    return submitItem(createUnauditedCommand(), itemNumber)
-        .thenCompose(result ->
-            result.getCode() == CommandResult.Code.BATCH_BEGUN
-                ? CompletableFuture.failedFuture(failure)
-                : CompletableFuture.completedFuture(result));
-  }
-
-  /** Throws if the client may have given up, so that the request could undo its later changes. */
-  public void checkClientIsWaiting() {
-    if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
-      throw ProblemException.createPaused();
-    }
-    deadline.requireNotPassed();
-    checkRequestIsOpen();
-  }
-
   /** Throws once the client has closed the request. Thread-safe. */
   public void checkRequestIsOpen() {
-    if (response.closed()) {
+    if (isClosed()) {
       throw new ProblemException(503, "the client no longer waits for the response");
     }
   }
 
-  private CompletableFuture<CommandResult> forwardItem(Command.Builder command, int itemNumber) {
-    return forwardCommand(command, itemNumber)
-        .thenApplyAsync(result -> requireSuccess(result, itemNumber), eventLoop);
-  }
-
-  private CompletableFuture<CommandResult> forwardCommand(Command.Builder command, int itemNumber) {
-    checkClientIsWaiting();
-    // The token may have expired while the body or a registry was awaited.
-    Authenticator.requireUnexpired(caller.token(), readWallMillis());
-    String namespace =
-        Api.isNamespaced(route.path)
-            ? Objects.requireNonNullElse(scope.findRequested(), Namespaces.DEFAULT)
-            : "";
-    command.setAudit(
-        AuditRecords.describeCommand(command.build(), namespace, pathVariable)
-            .setTokenName(caller.token().getName()));
-    return node.submitCommand(
-        Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
-        pausedNanos.getAsLong(),
-        deadline.remainingNanos().getAsLong(),
-        () -> !response.closed() && !deadline.hasPassed());
-  }
-
-  private CommandResult requireSuccess(CommandResult result, int itemNumber) {
-    ClusterState state = node.getLocalState();
-    if (result.getCode() == CommandResult.Code.INVALID
-        && KeyRetention.mayHaveLegacyRecords(state)
-        && Objects.requireNonNull(write).hasRecordOfOtherHash(state, itemNumber)) {
-      throw new ProblemException(
-          400,
-          "Idempotency-Key was used before, possibly for this request before the upgrade from 0.1.0; read the job to learn the outcome",
-          /* outcomeUnknown= */ true);
-    }
-    return ProblemException.requireSuccess(result);
-  }
-
-  /**
-   * For a change that the controller does not decide, and so cannot order: checks the token and
-   * records {@code audit}, before the change is made.
-   */
-  public CompletableFuture<?> recordAudit(AuditRecord.Builder audit) {
-    return recordAudit(audit, RecordAudit.newBuilder());
-  }
-
-  private CompletableFuture<CommandResult> recordAudit(
-      AuditRecord.Builder audit, RecordAudit.Builder command) {
-    if (Objects.requireNonNull(write).hasPredecessor()) {
-      throw new InvalidFieldException("Tiller-After", "does not apply to this request");
-    }
-    return beginBatch()
-        .thenCompose(_ ->
-            submitItem(
-                Command.newBuilder().setRecordAudit(command).setAudit(audit), AUDIT_ITEM_NUMBER));
-  }
-
-  /** Returns whether an earlier request with the same key has passed {@link #recordAudit}. */
-  public boolean hasEarlierAuditRecord() {
-    return findEarlierResult(AUDIT_ITEM_NUMBER) != null;
-  }
-
-  /**
-   * Records {@code audit}, and submits a command that the controller does not decide. Its success
-   * is recorded as a further item, so that a repeat gets the same result.
-   */
-  public CompletableFuture<CommandResult> submitMembershipCommand(
-      AuditRecord.Builder audit, Command.Builder command) {
-    return recordAudit(audit, RecordAudit.newBuilder().setReturnsPosition(true))
-        .thenCompose(recorded -> {
-          if (recorded.hasPosition()) {
-            command.setPosition(recorded.getPosition());
-          }
-          return forwardMembershipCommand(command.build());
-        });
-  }
-
-  private CompletableFuture<CommandResult> forwardMembershipCommand(Command command) {
-    for (Map.Entry<CommandResult.Code, Integer> item : ITEM_NUMBERS_BY_CODE.entrySet()) {
-      if (findEarlierResult(item.getValue()) != null) {
-        return CompletableFuture.completedFuture(
-            CommandResult.newBuilder().setCode(item.getKey()).build());
-      }
-    }
-    return prepareWrite(state ->
-            Optional.ofNullable(MembershipRequests.checkAuditLog(state.getAuditLog(), command)))
-        .thenComposeAsync(
-            checked ->
-                checked.isPresent()
-                    ? forwardCommand(checked.get().toBuilder(), 0)
-                    : CompletableFuture.completedFuture(MembershipRequests.SUPERSEDED),
-            eventLoop)
-        .thenComposeAsync(
-            result -> {
-              if (result.getCode() == CommandResult.Code.PRECONDITION_FAILED) {
-                throw new ProblemException(409, result.getMessage(), /* outcomeUnknown= */ true);
-              }
-              return recordSuccess(requireSuccess(result, 0)).thenApply(_ -> result);
-            },
-            eventLoop);
-  }
-
-  /** A server that has removed itself can record nothing, and must answer nevertheless. */
-  private CompletableFuture<?> recordSuccess(CommandResult result) {
-    int itemNumber = Objects.requireNonNull(ITEM_NUMBERS_BY_CODE.get(result.getCode()));
-    return node.submitCommand(
-            Objects.requireNonNull(write).completeCommand(createEmptyCommand(), itemNumber).build())
-        .copy()
-        .completeOnTimeout(result, Timeouts.STALL_NANOS, TimeUnit.NANOSECONDS);
-  }
-
-  private static Command.Builder createUnauditedCommand() {
-    return Command.newBuilder().setBeginBatch(BeginBatch.getDefaultInstance());
-  }
-
-  private static Command.Builder createEmptyCommand() {
-    return Command.newBuilder().setRecordAudit(RecordAudit.getDefaultInstance());
-  }
-
-  static MultiMap parseQuery(HttpServerRequest request) {
-    try {
-      return request.params();
-    } catch (IllegalArgumentException invalid) {
-      throw new ProblemException(400, "the query string is malformed");
-    }
-  }
-
-  /** A misspelt parameter, such as that of a compare-and-set, must not be ignored. */
-  private void checkParameterName(String name) {
-    List<String> validNames = route.parameters.stream().map(Parameter::name).toList();
-    if (!validNames.contains(name)) {
-      throw new InvalidFieldException(
-          name,
-          validNames.isEmpty()
-              ? "this request takes no query parameters"
-              : "unknown query parameter; the nearest valid name is "
-                  + quoteValue(findNearestName(name, validNames)));
-    }
-    if (query.getAll(name).size() > 1) {
-      throw new InvalidFieldException(name, "is given more than once");
-    }
+  boolean isClosed() {
+    return response.closed();
   }
 }

@@ -222,8 +222,7 @@ public final class Router implements Handler<HttpServerRequest> {
         return;
       }
       CompletableFuture<Caller> authenticated =
-          authenticator.authenticateRequest(
-              request.getHeader(HttpHeaders.AUTHORIZATION), route);
+          authenticator.authenticateRequest(request.getHeader(HttpHeaders.AUTHORIZATION), route);
       if (!authenticated.isDone()) {
         request.pause();
       }
@@ -236,7 +235,7 @@ public final class Router implements Handler<HttpServerRequest> {
                 }
                 runStep(() -> {
                   String requested =
-                      Exchange.parseQuery(request).get(NamespaceScope.PARAMETER.name());
+                      QueryParameters.parseQuery(request).get(NamespaceScope.PARAMETER.name());
                   flow = NamespaceScope.selectFlow(node.getLocalState(), caller.token(), requested);
                   connections.setFlow(request.connection(), flow);
                   admitRequest(route, pathVariable, caller);
