@@ -1,8 +1,5 @@
 package dev.tiller.cli;
 
-import dev.tiller.cli.login.ProviderCommands;
-import dev.tiller.cli.login.LogoutCommand;
-import dev.tiller.cli.login.LoginCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.cli.admin.AuditCommand;
@@ -18,6 +15,9 @@ import dev.tiller.cli.job.EventsCommand;
 import dev.tiller.cli.job.JobCommands;
 import dev.tiller.cli.job.TaskCommands;
 import dev.tiller.cli.job.VolumeCommands;
+import dev.tiller.cli.login.LoginCommand;
+import dev.tiller.cli.login.LogoutCommand;
+import dev.tiller.cli.login.ProviderCommands;
 import dev.tiller.cli.release.ApplyCommand;
 import dev.tiller.cli.release.ReleaseCommands;
 import dev.tiller.cli.support.ClientOptions;

@@ -43,7 +43,11 @@ class ImportCliTest {
   @Test
   void importedJobRunsAndTheExitStatusTellsWhatIsMissing(@TempDir Path directory) throws Exception {
     try (var cluster =
-        new DevCluster(directory, "--servers=1", "--workers=1", "--base-port=" + FreePorts.findBasePort(200))) {
+        new DevCluster(
+            directory,
+            "--servers=1",
+            "--workers=1",
+            "--base-port=" + FreePorts.findBasePort(200))) {
       Cli cli = cluster.cli;
       Path source = cli.writeFile("hello.nomad.hcl", JOB.formatted("").replace("\n", "\r\n"));
       Path jobs = directory.resolve("jobs");
@@ -57,12 +61,18 @@ class ImportCliTest {
       assertThat(cli.runSuccessfully("task", "logs", taskId)).isEqualTo("hi 0 there port\n");
 
       String saved = Files.readString(jobs.resolve("hello.yaml"));
-      assertThat(cli.runCommand("job", "import", "--var", "greeting=bye", "-o", jobs, source).exitCode())
+      assertThat(
+              cli.runCommand("job", "import", "--var", "greeting=bye", "-o", jobs, source)
+                  .exitCode())
           .isEqualTo(ExitCodes.FAILURE);
       assertThat(jobs.resolve("hello.yaml")).hasContent(saved);
       Cli.Result incomplete =
           cli.runCommand(
-              "job", "import", "--var", "greeting=hi", cli.writeFile("b.hcl", JOB.formatted("vault {}")));
+              "job",
+              "import",
+              "--var",
+              "greeting=hi",
+              cli.writeFile("b.hcl", JOB.formatted("vault {}")));
       assertThat(incomplete.exitCode()).isEqualTo(ExitCodes.INCOMPLETE);
       assertThat(incomplete.stdout()).contains("b.hcl:23: not imported: task.vault", "name: hello");
     }

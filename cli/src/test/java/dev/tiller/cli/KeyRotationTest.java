@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 class KeyRotationTest {
   private static final String JOB =
       """
-      name: %s
       count: 2
       constraints: [{operator: distinct_hosts}]
       command: [sh, -c, 'echo "$PASSWORD"; exec sleep 600']
@@ -37,10 +36,13 @@ class KeyRotationTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster = new DevCluster(directory, "--servers=3", "--workers=2", "--base-port=" + FreePorts.findBasePort(200));
+    cluster =
+        new DevCluster(
+            directory, "--servers=3", "--workers=2", "--base-port=" + FreePorts.findBasePort(200));
     cli = cluster.cli;
     clusterDirectory = cluster.dataDirectory.resolve("cluster");
-    cli.runSuccessfully("secret", "put", "password", "--file", cli.writeFile("password", "first-value"));
+    cli.runSuccessfully(
+        "secret", "put", "password", "--file", cli.writeFile("password", "first-value"));
     taskIds = runJob("before");
   }
 
@@ -58,18 +60,24 @@ class KeyRotationTest {
     List<String> server = killProcess("server-2");
     assertThat(rotateKey("rotate-ca", "--request-timeout=3s").stderr()).contains("server 2: ");
     startProcess("server-2", server);
-    assertThat(rotateKey("rotate-ca").stderr()).contains("Both CAs are trusted").doesNotContain("workers are");
+    assertThat(rotateKey("rotate-ca").stderr())
+        .contains("Both CAs are trusted")
+        .doesNotContain("workers are");
 
     for (String name : List.of("server-1", "worker-1")) {
       startProcess(name, killProcess(name));
     }
-    assertThat(rotateKey("rotate-ca", "--finish").stderr()).contains("only the new CA").doesNotContain("workers are");
+    assertThat(rotateKey("rotate-ca", "--finish").stderr())
+        .contains("only the new CA")
+        .doesNotContain("workers are");
     // The worker still has the join token of the old CA.
     for (String name : List.of("server-3", "worker-2")) {
       startProcess(name, killProcess(name));
     }
 
-    assertThat(Files.readString(clusterDirectory.resolve("ca.pem"))).containsOnlyOnce("BEGIN").isNotEqualTo(oldCa);
+    assertThat(Files.readString(clusterDirectory.resolve("ca.pem")))
+        .containsOnlyOnce("BEGIN")
+        .isNotEqualTo(oldCa);
     assertThatTasksRunAndStart();
   }
 
@@ -87,7 +95,8 @@ class KeyRotationTest {
   void secretsKeyRotationResumesAfterACrashAndStopsNoTask() throws Exception {
     String oldKey = Files.readString(clusterDirectory.resolve("secrets.key"));
     List<String> server = killProcess("server-2");
-    assertThat(rotateKey("rotate-secrets-key", "--request-timeout=3s").stderr()).contains("server 2: ");
+    assertThat(rotateKey("rotate-secrets-key", "--request-timeout=3s").stderr())
+        .contains("server 2: ");
     startProcess("server-2", server);
     assertThat(rotateKey("rotate-secrets-key").stderr()).contains("only the new key");
     startProcess("server-1", killProcess("server-1"));
@@ -95,9 +104,12 @@ class KeyRotationTest {
     String newKey = Files.readString(clusterDirectory.resolve("secrets.key"));
     assertThat(newKey).isNotEqualTo(oldKey);
     try (Stream<Path> files = Files.walk(clusterDirectory, 3)) {
-      List<Path> keyFiles = files.filter(file -> file.getFileName().toString().contains("secrets.key")).toList();
+      List<Path> keyFiles =
+          files.filter(file -> file.getFileName().toString().contains("secrets.key")).toList();
       assertThat(keyFiles).hasSize(5);
-      assertThat(keyFiles).allSatisfy(file -> assertThat(file).hasContent(file.toString().contains(".until-") ? oldKey : newKey));
+      assertThat(keyFiles)
+          .allSatisfy(file ->
+              assertThat(file).hasContent(file.toString().contains(".until-") ? oldKey : newKey));
     }
     assertThatTasksRunAndStart();
   }
@@ -110,17 +122,22 @@ class KeyRotationTest {
   }
 
   private Cli.Result rotateKey(String command, String... options) throws Exception {
-    return cli.runCommand(Stream.concat(Stream.of("cluster", command, "--cluster-dir", clusterDirectory), Stream.of(options)).toArray());
+    return cli.runCommand(
+        Stream.concat(
+                Stream.of("cluster", command, "--cluster-dir", clusterDirectory),
+                Stream.of(options))
+            .toArray());
   }
 
   private List<String> runJob(String name) throws Exception {
-    cli.runSuccessfully("job", "run", cli.writeFile("job.yaml", JOB.formatted(name)));
+    cli.runSuccessfully("job", "run", cli.writeFile("job.yaml", JOB + "name: " + name));
     return listRunningTaskIds(name);
   }
 
   private List<String> listRunningTaskIds(String jobName) throws Exception {
     List<String> ids = new ArrayList<>();
-    cli.readJson("task", "list", "--job", jobName, "--state=running").forEach(task -> ids.add(task.get("id").asString()));
+    cli.readJson("task", "list", "--job", jobName, "--state=running")
+        .forEach(task -> ids.add(task.get("id").asString()));
     return ids;
   }
 
@@ -134,7 +151,10 @@ class KeyRotationTest {
   }
 
   private void startProcess(String name, List<String> command) throws Exception {
-    var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(directory.resolve(name + ".log").toFile());
+    var builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(name + ".log").toFile());
     restartedProcesses.put(name, builder.start());
   }
 }

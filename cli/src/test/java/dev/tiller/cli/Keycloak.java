@@ -22,7 +22,9 @@ final class Keycloak implements AutoCloseable {
 
   Keycloak(Path directory) throws IOException, InterruptedException {
     Path home = Files.createDirectory(directory.resolve("keycloak"));
-    var tar = new ProcessBuilder("tar", "-xf", ARCHIVE.toString(), "--strip-components=1", "-C", home.toString());
+    var tar =
+        new ProcessBuilder(
+            "tar", "-xf", ARCHIVE.toString(), "--strip-components=1", "-C", home.toString());
     assertThat(tar.inheritIO().start().waitFor()).isZero();
     Files.copy(
         Path.of("src/test/resources/keycloak-realm.json"),
@@ -32,7 +34,11 @@ final class Keycloak implements AutoCloseable {
     Path log = home.resolve("output.log");
     var builder =
         new ProcessBuilder(
-            home.resolve("bin/kc.sh").toString(), "start-dev", "--import-realm", "--http-host=127.0.0.1", "--http-port=" + port);
+            home.resolve("bin/kc.sh").toString(),
+            "start-dev",
+            "--import-realm",
+            "--http-host=127.0.0.1",
+            "--http-port=" + port);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("JAVA_OPTS_APPEND", "-XX:TieredStopAtLevel=1");
     process = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();

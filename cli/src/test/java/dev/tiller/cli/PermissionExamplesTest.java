@@ -1,11 +1,11 @@
 package dev.tiller.cli;
 
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tiller.protocol.transport.FreePorts;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,9 @@ class PermissionExamplesTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new DevCluster(directory, "--servers=1", "--workers=1", "--base-port=" + FreePorts.findBasePort(200));
+    cluster =
+        new DevCluster(
+            directory, "--servers=1", "--workers=1", "--base-port=" + FreePorts.findBasePort(200));
     cli = cluster.cli;
   }
 
@@ -33,13 +35,17 @@ class PermissionExamplesTest {
 
   private static Path createToken(String permission) throws Exception {
     return cli.writeFile(
-        permission, cli.runSuccessfully("token", "create", permission, "--role=read", "--permission=" + permission).strip());
+        permission,
+        cli.runSuccessfully(
+                "token", "create", permission, "--role=read", "--permission=" + permission)
+            .strip());
   }
 
   @Test
   void autoscalerFollowsTheQueue() throws Exception {
     var length = new AtomicInteger(350);
-    HttpServer queue = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    HttpServer queue =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     queue.createContext(
         "/",
         exchange -> {
@@ -51,9 +57,13 @@ class PermissionExamplesTest {
     queue.start();
     try {
       cli.runSuccessfully("secret", "put", "autoscaler-token", "--file", createToken("scale"));
-      String server = Files.readString(cluster.dataDirectory.resolve("env")).replaceFirst("(?s).*?(http://[0-9.:]+).*", "$1");
+      String server =
+          Files.readString(cluster.dataDirectory.resolve("env"))
+              .replaceFirst("(?s).*?(http://[0-9.:]+).*", "$1");
       cli.runSuccessfully(
-          "apply", "../examples/autoscaler", "--var=server=" + server,
+          "apply",
+          "../examples/autoscaler",
+          "--var=server=" + server,
           "--var=queue_url=http://127.0.0.1:" + queue.getAddress().getPort());
 
       waitForCount(4);
@@ -65,7 +75,8 @@ class PermissionExamplesTest {
   }
 
   private static void waitForCount(int count) {
-    DevCluster.waitUntil(() -> cli.readJson("job", "status", "consumer").at("/summary/count").asInt() == count);
+    DevCluster.waitUntil(
+        () -> cli.readJson("job", "status", "consumer").at("/summary/count").asInt() == count);
   }
 
   @Test
@@ -78,7 +89,11 @@ class PermissionExamplesTest {
       cli.runSuccessfully("cluster", "backup", "--token-file", token, "--keep=2", directory);
     }
 
-    assertThat(directory.toFile().list()).hasSize(3).contains("notes.backup").noneMatch(name -> name.contains("2001010"));
-    assertThat(cli.runCommand("worker", "drain", "--token-file", token, "worker-1").stderr()).contains("permission drain");
+    assertThat(directory.toFile().list())
+        .hasSize(3)
+        .contains("notes.backup")
+        .noneMatch(name -> name.contains("2001010"));
+    assertThat(cli.runCommand("worker", "drain", "--token-file", token, "worker-1").stderr())
+        .contains("permission drain");
   }
 }

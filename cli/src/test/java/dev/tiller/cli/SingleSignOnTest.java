@@ -15,7 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
 /** The CLI and the web UI log in through a real Keycloak, in a real browser. */
-@EnabledIf(value = "dev.tiller.cli.Keycloak#isInstalled", disabledReason = "needs Keycloak's archive and Chromium")
+@EnabledIf(
+    value = "dev.tiller.cli.Keycloak#isInstalled",
+    disabledReason = "needs Keycloak's archive and Chromium")
 class SingleSignOnTest {
   private static Keycloak keycloak;
   private static DevCluster cluster;
@@ -25,10 +27,13 @@ class SingleSignOnTest {
   @BeforeAll
   static void startServers(@TempDir Path directory) throws Exception {
     keycloak = new Keycloak(directory);
-    cluster = new DevCluster(directory, "--servers=3", "--workers=1", "--base-port=" + FreePorts.findBasePort(200));
+    cluster =
+        new DevCluster(
+            directory, "--servers=3", "--workers=1", "--base-port=" + FreePorts.findBasePort(200));
     Cli admin = cluster.cli;
     admin.runSuccessfully("namespace", "put", "routing");
-    admin.runSuccessfully("secret", "put", "client", "--file", admin.writeFile("secret", "client-secret\n"));
+    admin.runSuccessfully(
+        "secret", "put", "client", "--file", admin.writeFile("secret", "client-secret\n"));
     String provider =
         """
         name: company
@@ -36,11 +41,13 @@ class SingleSignOnTest {
         client_id: tiller
         client_secret: default/client
         rules: [{claims: {groups: routing}, role: deploy, namespaces: [routing]}]
-        """.formatted(keycloak.issuer);
+        """
+            .formatted(keycloak.issuer);
     admin.runSuccessfully("provider", "put", admin.writeFile("company.yaml", provider));
     String environment = Files.readString(cluster.dataDirectory.resolve("env"));
     address = findText(environment, "(http://[0-9.:]+)");
-    String personal = "unset TILLER_TOKEN\nexport BROWSER=true XDG_CONFIG_HOME='%s'\n".formatted(directory);
+    String personal =
+        "unset TILLER_TOKEN\nexport BROWSER=true XDG_CONFIG_HOME='%s'\n".formatted(directory);
     person = new Cli(directory, admin.writeFile("person.env", environment + personal));
   }
 
@@ -58,7 +65,8 @@ class SingleSignOnTest {
   }
 
   private static String awaitProgress(Cli.Invocation login, String regex) throws Exception {
-    DevCluster.waitUntil(() -> findText(Files.readString(login.stderr()), regex) != null || !login.process().isAlive());
+    DevCluster.waitUntil(() ->
+        findText(Files.readString(login.stderr()), regex) != null || !login.process().isAlive());
     String progress = Files.readString(login.stderr());
     assertThat(progress).containsPattern(regex);
     return findText(progress, regex);
@@ -75,13 +83,16 @@ class SingleSignOnTest {
         var login = person.startCommand("login", "--port=0")) {
       browser.driver.get(awaitProgress(login, "Log in at (\\S+)\n"));
       enterPassword(browser);
-      assertThat(login.waitForResult().stdout()).contains("operator@example.com", "deploy in routing");
+      assertThat(login.waitForResult().stdout())
+          .contains("operator@example.com", "deploy in routing");
     }
     Path job = person.writeFile("job.yaml", "{name: a, count: 0, command: [x]}");
 
     person.runSuccessfully("job", "run", "-n=routing", job);
-    assertThat(person.runCommand("job", "run", job).stderr()).contains("no access to namespace=default");
-    assertThat(cluster.cli.runSuccessfully("audit", "--job=a", "-n=routing")).contains("company:operator@example.com:");
+    assertThat(person.runCommand("job", "run", job).stderr())
+        .contains("no access to namespace=default");
+    assertThat(cluster.cli.runSuccessfully("audit", "--job=a", "-n=routing"))
+        .contains("company:operator@example.com:");
     int tokenCount = cluster.cli.readJson("token", "list").size();
     person.runSuccessfully("logout");
     assertThat(cluster.cli.readJson("token", "list")).hasSize(tokenCount - 1);
@@ -93,7 +104,9 @@ class SingleSignOnTest {
     try (var browser = new Browser();
         var login = person.startCommand("login", "--device")) {
       browser.driver.get(awaitProgress(login, " at (\\S+)\n"));
-      browser.findElement("[name=device_user_code]").sendKeys(awaitProgress(login, "code (\\S+)"), Keys.ENTER);
+      browser
+          .findElement("[name=device_user_code]")
+          .sendKeys(awaitProgress(login, "code (\\S+)"), Keys.ENTER);
       enterPassword(browser);
       browser.findElement("[name=accept]").click();
 

@@ -37,11 +37,20 @@ class TaskIdentityTest {
   private String taskId;
 
   @Test
-  void taskKeepsAVerifiableJwtThroughRenewalsAndRotations(@TempDir Path directory) throws Exception {
-    try (var cluster = new DevCluster(directory, "--servers=3", "--workers=1", "--base-port=" + FreePorts.findBasePort(200))) {
+  void taskKeepsAVerifiableJwtThroughRenewalsAndRotations(@TempDir Path directory)
+      throws Exception {
+    try (var cluster =
+        new DevCluster(
+            directory,
+            "--servers=3",
+            "--workers=1",
+            "--base-port=" + FreePorts.findBasePort(200))) {
       cli = cluster.cli;
-      issuer = Files.readString(cluster.dataDirectory.resolve("env")).replaceFirst("(?s).*?(http://[0-9.:]+).*", "$1");
-      assertThat(cli.runCommand("job", "run", cli.writeFile("job.yaml", JOB.formatted("1h"))).stderr())
+      issuer =
+          Files.readString(cluster.dataDirectory.resolve("env"))
+              .replaceFirst("(?s).*?(http://[0-9.:]+).*", "$1");
+      assertThat(
+              cli.runCommand("job", "run", cli.writeFile("job.yaml", JOB.formatted("1h"))).stderr())
           .contains("no signing key");
       cli.runSuccessfully("cluster", "rotate-signing-key", "--issuer", issuer);
       cli.runSuccessfully("job", "run", cli.writeFile("job.yaml", JOB.formatted("1m")));
@@ -60,14 +69,17 @@ class TaskIdentityTest {
       assertThat(verifyJwt(renewed).getIssueTime()).isBefore(claims.getExpirationTime());
 
       cli.runSuccessfully("cluster", "rotate-signing-key", "--algorithm=RS256", "--delay=1s");
-      SignedJWT rotated = awaitJwt(jwt -> jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.RS256));
+      SignedJWT rotated =
+          awaitJwt(jwt -> jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.RS256));
       verifyJwt(rotated);
       assertThat(fetchKeys().getKeyByKeyId(first.getHeader().getKeyID())).isNotNull();
 
       cli.runSuccessfully("cluster", "rotate-signing-key", "--revoke");
       assertThatThrownBy(() -> verifyJwt(rotated)).hasMessageContaining("no matching key");
-      verifyJwt(awaitJwt(jwt -> !jwt.getHeader().getKeyID().equals(rotated.getHeader().getKeyID())));
-      assertThat(cli.readJson("task", "status", taskId).get("state").asString()).isEqualTo("running");
+      verifyJwt(
+          awaitJwt(jwt -> !jwt.getHeader().getKeyID().equals(rotated.getHeader().getKeyID())));
+      assertThat(cli.readJson("task", "status", taskId).get("state").asString())
+          .isEqualTo("running");
     }
   }
 
@@ -78,7 +90,9 @@ class TaskIdentityTest {
   }
 
   private SignedJWT awaitJwt(Predicate<SignedJWT> condition) {
-    return Awaitility.await().atMost(Cli.TIMEOUT).until(this::readJwt, jwt -> jwt != null && condition.test(jwt));
+    return Awaitility.await()
+        .atMost(Cli.TIMEOUT)
+        .until(this::readJwt, jwt -> jwt != null && condition.test(jwt));
   }
 
   private JWKSet fetchKeys() throws Exception {
@@ -88,7 +102,8 @@ class TaskIdentityTest {
   private JWTClaimsSet verifyJwt(SignedJWT jwt) throws Exception {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(Set.of(JWSAlgorithm.ES256, JWSAlgorithm.RS256), new ImmutableJWKSet<>(fetchKeys())));
+        new JWSVerificationKeySelector<>(
+            Set.of(JWSAlgorithm.ES256, JWSAlgorithm.RS256), new ImmutableJWKSet<>(fetchKeys())));
     return processor.process(jwt.serialize(), null);
   }
 }

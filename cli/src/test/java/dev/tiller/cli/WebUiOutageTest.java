@@ -117,7 +117,8 @@ class WebUiOutageTest {
               RequestLimits.DEFAULT,
               () -> "",
               null,
-              null, List.of());
+              null,
+              List.of());
     }
   }
 

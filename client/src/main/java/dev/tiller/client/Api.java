@@ -1,6 +1,5 @@
 package dev.tiller.client;
 
-import dev.tiller.client.model.SigningKeyRequest;
 import static dev.tiller.client.ApiRequest.encodeComponent;
 
 import dev.tiller.client.json.ApiJson;
@@ -37,6 +36,7 @@ import dev.tiller.client.model.RevertRequest;
 import dev.tiller.client.model.ScaleRequest;
 import dev.tiller.client.model.SecretInfo;
 import dev.tiller.client.model.SecretRequest;
+import dev.tiller.client.model.SigningKeyRequest;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;

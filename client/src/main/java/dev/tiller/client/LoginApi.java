@@ -57,7 +57,11 @@ public final class LoginApi {
 
   private static <T> ApiRequest<T> createPost(String path, Object body, Class<T> resultType) {
     return new ApiRequest<>(
-            "POST", path, ApiJson.MAPPER.writeValueAsBytes(body), Api.createDecoder(resultType), false)
+            "POST",
+            path,
+            ApiJson.MAPPER.writeValueAsBytes(body),
+            Api.createDecoder(resultType),
+            false)
         .withServerTime(PROVIDER_TIME);
   }
 }

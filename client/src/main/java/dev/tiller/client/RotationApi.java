@@ -6,7 +6,10 @@ import dev.tiller.client.model.CurrentWorkers;
 import dev.tiller.client.model.Reencryption;
 import dev.tiller.client.model.SecretsKeyStep;
 
-/** The steps of a key's rotation. All but {@link #reencryptSecrets} concern the one server that answers. */
+/**
+ * The steps of a key's rotation. All but {@link #reencryptSecrets} concern the one server that
+ * answers.
+ */
 public final class RotationApi {
   private RotationApi() {}
 
@@ -22,7 +25,9 @@ public final class RotationApi {
     return Api.createWrite("PUT", "/v1/cluster/secrets-key", step, Acknowledgement.class);
   }
 
-  /** Makes the key with {@code keyId} the cluster's, and encrypts some of the stored values with it. */
+  /**
+   * Makes the key with {@code keyId} the cluster's, and encrypts some of the stored values with it.
+   */
   public static ApiRequest<Reencryption> reencryptSecrets(long keyId) {
     return Api.createWrite("POST", "/v1/cluster/secrets-key/reencrypt", null, Reencryption.class)
         .withParameter("key_id", keyId);

@@ -1,7 +1,5 @@
 package dev.tiller.server;
 
-import dev.tiller.server.http.endpoints.RotationEndpoints;
-import dev.tiller.server.network.WorkerTrust;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.core.controller.queue.StepKind;
@@ -20,6 +18,7 @@ import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.context.ServerEnvironment;
 import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.server.http.HttpApiServer;
+import dev.tiller.server.http.endpoints.RotationEndpoints;
 import dev.tiller.server.http.limits.RequestLimits;
 import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.jvm.CallerRunsListMapper;
@@ -48,6 +47,7 @@ import dev.tiller.server.metrics.StartupPhases.Phase;
 import dev.tiller.server.network.LogRunner;
 import dev.tiller.server.network.ServerNetwork;
 import dev.tiller.server.network.WorkerConnectionLimit;
+import dev.tiller.server.network.WorkerTrust;
 import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;
@@ -276,7 +276,8 @@ public final class TillerServer implements AutoCloseable {
     var workerTrust = new WorkerTrust(credentials::getAuthorities);
     network.openWorkerListener(bindAddress, workerTrust, inputs);
     schedulePeriodically(
-        () -> getExecutor(Component.BACKGROUND).execute(workerTrust::checkConnections), WorkerTrust.CHECK_INTERVAL);
+        () -> getExecutor(Component.BACKGROUND).execute(workerTrust::checkConnections),
+        WorkerTrust.CHECK_INTERVAL);
     schedulePeriodically(inputs::handleTimer, Duration.ofMillis(InputService.INTERVAL_MILLIS));
     schedulePeriodically(node::handleTimers, TICK_INTERVAL);
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
@@ -296,13 +297,16 @@ public final class TillerServer implements AutoCloseable {
             metrics::scrapeMetrics,
             network.getTaskLogSource(),
             keyFile,
-            new RotationEndpoints(self.getId(), credentials, workerTrust::listCurrentWorkers, keyFile).createRoutes());
+            new RotationEndpoints(
+                    self.getId(), credentials, workerTrust::listCurrentWorkers, keyFile)
+                .createRoutes());
     httpServer = startedHttpServer;
     if (usesHttps()) {
       credentials.setListener(startedHttpServer::updateCredentials);
     }
     schedulePeriodically(
-        () -> getExecutor(Component.BACKGROUND).execute(() -> credentials.renewIfDue(Instant.now())),
+        () ->
+            getExecutor(Component.BACKGROUND).execute(() -> credentials.renewIfDue(Instant.now())),
         CERTIFICATE_CHECK_INTERVAL);
     logger
         .atInfo()

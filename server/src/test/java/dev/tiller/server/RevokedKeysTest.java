@@ -1,13 +1,12 @@
 package dev.tiller.server;
 
-import dev.tiller.protocol.tls.Pem;
-import dev.tiller.client.model.CaRotationStep;
-import dev.tiller.client.model.CaStage;
-import dev.tiller.client.RotationApi;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.Api;
+import dev.tiller.client.RotationApi;
+import dev.tiller.client.model.CaRotationStep;
+import dev.tiller.client.model.CaStage;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.enrolment.CertificateClient;
 import dev.tiller.protocol.enrolment.CertificateRefusedException;
@@ -15,6 +14,7 @@ import dev.tiller.protocol.enrolment.WorkerCredentials;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Identity;
+import dev.tiller.protocol.tls.Pem;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
@@ -59,7 +59,13 @@ class RevokedKeysTest {
       CertificateAuthority next = CertificateAuthority.generateAuthority();
       for (CaStage stage : List.of(CaStage.TRUST, CaStage.FINISH)) {
         script.execute(
-            1, RotationApi.advanceCa(new CaRotationStep(1, stage, Pem.formatCertificate(next.getCertificate()), next.formatPrivateKey())));
+            1,
+            RotationApi.advanceCa(
+                new CaRotationStep(
+                    1,
+                    stage,
+                    Pem.formatCertificate(next.getCertificate()),
+                    next.formatPrivateKey())));
       }
       Credentials credentials =
           CertificateAuthority.readFrom(script.getConfig(2).tlsDirectory())
@@ -69,7 +75,8 @@ class RevokedKeysTest {
 
       // Its holder trusts the new CA, so that it is the server which refuses.
       var trusting =
-          new Credentials(next.getCertificate(), credentials.certificate(), credentials.privateKey());
+          new Credentials(
+              next.getCertificate(), credentials.certificate(), credentials.privateKey());
 
       assertThatThrownBy(() -> client.renewCertificate(trusting))
           .isInstanceOf(CertificateRefusedException.class)

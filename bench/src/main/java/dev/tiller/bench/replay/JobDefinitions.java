@@ -59,7 +59,8 @@ public final class JobDefinitions {
     }
     if (job.identity()) {
       var identity = new JobDefinition.Identity("benchmark", null);
-      files.add(new JobDefinition.InlineFile("identity.jwt", null, null, null, null, null, identity));
+      files.add(
+          new JobDefinition.InlineFile("identity.jwt", null, null, null, null, null, identity));
     }
     JobType type = JobType.valueOf(job.type().name());
     return JobDefinition.builder(job.id())

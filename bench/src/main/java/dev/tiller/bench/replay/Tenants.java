@@ -1,6 +1,5 @@
 package dev.tiller.bench.replay;
 
-import dev.tiller.client.model.SigningKeyRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -15,6 +14,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.CreatedToken;
 import dev.tiller.client.model.NamespaceDefinition;
+import dev.tiller.client.model.SigningKeyRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Namespaces;
 import java.time.Duration;
@@ -68,7 +68,8 @@ final class Tenants {
               new NamespaceDefinition(null, null, configuration.weight())));
     }
     if (jobs.stream().anyMatch(TraceJob::identity)) {
-      admin.execute(Api.rotateSigningKey(new SigningKeyRequest("https://tiller.invalid", null, null, true)));
+      admin.execute(
+          Api.rotateSigningKey(new SigningKeyRequest("https://tiller.invalid", null, null, true)));
     }
     jobs.stream()
         .filter(job -> job.secret() != null)

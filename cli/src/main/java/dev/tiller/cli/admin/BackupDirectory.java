@@ -16,8 +16,10 @@ import java.util.stream.Stream;
 /** A directory of dated backups, of which the newest {@code keptCount} are kept. */
 record BackupDirectory(Path path, int keptCount) {
   private static final DateTimeFormatter FILE_NAME =
-      DateTimeFormatter.ofPattern("'tiller-'uuuuMMdd'T'HHmmss.SSS'Z.backup'").withZone(ZoneOffset.UTC);
-  private static final Pattern FILE_NAME_PATTERN = Pattern.compile("tiller-\\d{8}T[\\d.]{10}Z\\.backup");
+      DateTimeFormatter.ofPattern("'tiller-'uuuuMMdd'T'HHmmss.SSS'Z.backup'")
+          .withZone(ZoneOffset.UTC);
+  private static final Pattern FILE_NAME_PATTERN =
+      Pattern.compile("tiller-\\d{8}T[\\d.]{10}Z\\.backup");
 
   static BackupDirectory create(Path path, int keptCount) throws IOException {
     if (keptCount < 1) {
@@ -33,13 +35,16 @@ record BackupDirectory(Path path, int keptCount) {
     return path.resolve(FILE_NAME.format(time));
   }
 
-  /** {@code newFile} has been verified and synced. It is kept even if the clock has stepped back. */
+  /**
+   * {@code newFile} has been verified and synced. It is kept even if the clock has stepped back.
+   */
   void deleteOldFiles(Path newFile) throws IOException {
     List<Path> oldFiles;
     try (Stream<Path> files = Files.list(path)) {
       oldFiles =
           files
-              .filter(file -> FILE_NAME_PATTERN.matcher(String.valueOf(file.getFileName())).matches())
+              .filter(
+                  file -> FILE_NAME_PATTERN.matcher(String.valueOf(file.getFileName())).matches())
               .filter(file -> !file.equals(newFile))
               .sorted(Comparator.reverseOrder())
               .skip(keptCount - 1L)

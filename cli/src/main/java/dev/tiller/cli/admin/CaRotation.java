@@ -34,13 +34,21 @@ final class CaRotation {
 
   private static final int MAX_NAMED_COUNT = 20;
 
-  @Option(names = "--cluster-dir", required = true, paramLabel = "DIR", description = "The directory that `cluster init` wrote.")
+  @Option(
+      names = "--cluster-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory that `cluster init` wrote.")
   Path directory = Path.of("");
 
-  @Option(names = "--finish", description = "Switch the servers to the new CA, and retire the old one.")
+  @Option(
+      names = "--finish",
+      description = "Switch the servers to the new CA, and retire the old one.")
   boolean finishes;
 
-  @Option(names = "--force", description = "Finish even if workers lack the new CA. They must then enrol again.")
+  @Option(
+      names = "--force",
+      description = "Finish even if workers lack the new CA. They must then enrol again.")
   boolean forces;
 
   int rotateCa(ClientOptions options) throws IOException, InterruptedException {
@@ -48,9 +56,12 @@ final class CaRotation {
     Authorities authorities = Authorities.readFrom(directory);
     if (!Authorities.isRotating(directory)) {
       if (finishes) {
-        throw new CommandException("no rotation has begun in %s; run the command without --finish".formatted(directory));
+        throw new CommandException(
+            "no rotation has begun in %s; run the command without --finish".formatted(directory));
       }
-      authorities = authorities.writeStage(directory, CertificateAuthority.generateAuthority(), CaStage.TRUST);
+      authorities =
+          authorities.writeStage(
+              directory, CertificateAuthority.generateAuthority(), CaStage.TRUST);
     }
     Pem.writeCertificates(files.getCaCertificateFile(), authorities.listTrusted());
     try (var servers = new ServerClients(options, files)) {
@@ -73,7 +84,9 @@ final class CaRotation {
       advanceServers(servers, authorities.next(), CaStage.PRESENT);
       advanceServers(servers, authorities.next(), CaStage.FINISH);
       replaceJoinToken(files, authorities.next());
-      authorities.writeStage(directory, authorities.next(), CaStage.FINISH).replaceCurrentFiles(directory);
+      authorities
+          .writeStage(directory, authorities.next(), CaStage.FINISH)
+          .replaceCurrentFiles(directory);
       awaitWorkers(servers, "still trust the old CA");
     }
     Output.printProgress(
@@ -82,42 +95,54 @@ final class CaRotation {
     return ExitCodes.SUCCESS;
   }
 
-  private static void advanceServers(ServerClients servers, CertificateAuthority target, CaStage stage) {
+  private static void advanceServers(
+      ServerClients servers, CertificateAuthority target, CaStage stage) {
     String certificate = Pem.formatCertificate(target.getCertificate());
-    servers.executeOnEach(id -> RotationApi.advanceCa(new CaRotationStep(id, stage, certificate, target.formatPrivateKey())));
+    servers.executeOnEach(id ->
+        RotationApi.advanceCa(
+            new CaRotationStep(id, stage, certificate, target.formatPrivateKey())));
   }
 
   /** Returns whether every worker has the servers' CAs, and otherwise names those that do not. */
-  private static boolean awaitWorkers(ServerClients servers, String problem) throws InterruptedException {
+  private static boolean awaitWorkers(ServerClients servers, String problem)
+      throws InterruptedException {
     Set<String> currentNames = new HashSet<>();
     List<WorkerSummary> outdated;
     int idlePollCount = 0;
     do {
       Thread.sleep(POLL_INTERVAL);
       int previousCount = currentNames.size();
-      servers.executeOnEach(_ -> RotationApi.listCurrentWorkers()).forEach(workers -> currentNames.addAll(workers.names()));
+      servers
+          .executeOnEach(_ -> RotationApi.listCurrentWorkers())
+          .forEach(workers -> currentNames.addAll(workers.names()));
       idlePollCount = currentNames.size() > previousCount ? 0 : idlePollCount + 1;
       outdated =
           servers.cluster.listAll(Api.listWorkers(null, null, null)).stream()
               .filter(worker -> !currentNames.contains(worker.name()))
               .toList();
-    } while (idlePollCount < MAX_IDLE_POLL_COUNT && outdated.stream().anyMatch(worker -> worker.status() != WorkerStatus.DOWN));
+    } while (idlePollCount < MAX_IDLE_POLL_COUNT
+        && outdated.stream().anyMatch(worker -> worker.status() != WorkerStatus.DOWN));
     if (!outdated.isEmpty()) {
       Output.printProgress(
           "%d workers are not connected, or %s: %s%s"
               .formatted(
                   outdated.size(),
                   problem,
-                  String.join(", ", outdated.stream().limit(MAX_NAMED_COUNT).map(WorkerSummary::name).toList()),
+                  String.join(
+                      ", ",
+                      outdated.stream().limit(MAX_NAMED_COUNT).map(WorkerSummary::name).toList()),
                   outdated.size() > MAX_NAMED_COUNT ? ", ..." : ""));
     }
     return outdated.isEmpty();
   }
 
-  private static void replaceJoinToken(ClusterFiles files, CertificateAuthority authority) throws IOException {
+  private static void replaceJoinToken(ClusterFiles files, CertificateAuthority authority)
+      throws IOException {
     if (Files.exists(files.getJoinTokenFile())) {
       String secret = JoinToken.parse(Files.readString(files.getJoinTokenFile())).secret();
-      PrivateFiles.writeString(files.getJoinTokenFile(), JoinToken.create(authority.getCertificate(), secret).formatToken() + "\n");
+      PrivateFiles.writeString(
+          files.getJoinTokenFile(),
+          JoinToken.create(authority.getCertificate(), secret).formatToken() + "\n");
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.tiller.cli.admin;
 
-import java.time.Instant;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
@@ -36,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -195,7 +195,8 @@ public final class ClusterCommands {
       @Option(
               names = "--keep",
               paramLabel = "COUNT",
-              description = "FILE is a directory: add a dated backup to it, and keep only the newest COUNT.")
+              description =
+                  "FILE is a directory: add a dated backup to it, and keep only the newest COUNT.")
           @Nullable Integer keptCount,
       @Mixin ClientOptions client,
       @Mixin Output output)
@@ -223,18 +224,27 @@ public final class ClusterCommands {
         "Wrote %d bytes to %s".formatted(backup.length, file));
   }
 
-  @Command(name = "rotate-ca", description = "Replace the CA while the cluster runs: once to begin, and once with --finish.")
-  int rotateCa(@Mixin CaRotation rotation, @Mixin ClientOptions client) throws IOException, InterruptedException {
+  @Command(
+      name = "rotate-ca",
+      description = "Replace the CA while the cluster runs: once to begin, and once with --finish.")
+  int rotateCa(@Mixin CaRotation rotation, @Mixin ClientOptions client)
+      throws IOException, InterruptedException {
     return rotation.rotateCa(client);
   }
 
-  @Command(name = "rotate-secrets-key", description = "Replace the key of the secrets while the cluster runs.")
-  void rotateSecretsKey(@Mixin SecretsKeyRotation rotation, @Mixin ClientOptions client) throws IOException {
+  @Command(
+      name = "rotate-secrets-key",
+      description = "Replace the key of the secrets while the cluster runs.")
+  void rotateSecretsKey(@Mixin SecretsKeyRotation rotation, @Mixin ClientOptions client)
+      throws IOException {
     rotation.rotateKey(client);
   }
 
-  @Command(name = "rotate-signing-key", description = "Create the first or a new key for the JWTs of tasks.")
-  void rotateSigningKey(@Mixin SigningKeyOptions options, @Mixin ClientOptions client, @Mixin Output output) {
+  @Command(
+      name = "rotate-signing-key",
+      description = "Create the first or a new key for the JWTs of tasks.")
+  void rotateSigningKey(
+      @Mixin SigningKeyOptions options, @Mixin ClientOptions client, @Mixin Output output) {
     output.printMessage(
         client.execute(Api.rotateSigningKey(options.createRequest())), "The new key is published");
   }

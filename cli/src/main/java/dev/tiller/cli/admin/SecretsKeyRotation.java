@@ -13,9 +13,15 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import picocli.CommandLine.Option;
 
-/** The options and steps of {@code tiller cluster rotate-secrets-key}. Every step can be repeated. */
+/**
+ * The options and steps of {@code tiller cluster rotate-secrets-key}. Every step can be repeated.
+ */
 final class SecretsKeyRotation {
-  @Option(names = "--cluster-dir", required = true, paramLabel = "DIR", description = "The directory that `cluster init` wrote.")
+  @Option(
+      names = "--cluster-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory that `cluster init` wrote.")
   Path directory = Path.of("");
 
   void rotateKey(ClientOptions options) throws IOException {
@@ -28,13 +34,22 @@ final class SecretsKeyRotation {
     }
     SecretsKey key = SecretsKey.readFrom(nextFile);
     try (var servers = new ServerClients(options, files)) {
-      servers.executeOnEach(id -> RotationApi.putSecretsKey(new SecretsKeyStep(id, key.formatKey(), false)));
-      // The first request switches the key, so a value may have been stored with the old one meanwhile.
+      servers.executeOnEach(
+          id -> RotationApi.putSecretsKey(new SecretsKeyStep(id, key.formatKey(), false)));
+      // The first request switches the key, so a value may have been stored with the old one
+      // meanwhile.
       var _ = servers.cluster.execute(RotationApi.reencryptSecrets(key.getId()));
-      for (int count; (count = servers.cluster.execute(RotationApi.reencryptSecrets(key.getId())).outdatedCount()) > 0; ) {
+      for (int count;
+          (count =
+                  servers
+                      .cluster
+                      .execute(RotationApi.reencryptSecrets(key.getId()))
+                      .outdatedCount())
+              > 0; ) {
         Output.printProgress("%d secrets still had the old key".formatted(count));
       }
-      servers.executeOnEach(id -> RotationApi.putSecretsKey(new SecretsKeyStep(id, key.formatKey(), true)));
+      servers.executeOnEach(
+          id -> RotationApi.putSecretsKey(new SecretsKeyStep(id, key.formatKey(), true)));
     }
     Path keyFile = directory.resolve(SecretsKey.FILE_NAME);
     if (Files.exists(keyFile) && SecretsKey.readFrom(keyFile).getId() != key.getId()) {
@@ -45,6 +60,7 @@ final class SecretsKeyRotation {
     }
     key.writeTo(keyFile);
     Files.delete(nextFile);
-    Output.printProgress("The servers have only the new key, which is in %s. Take a new backup.".formatted(keyFile));
+    Output.printProgress(
+        "The servers have only the new key, which is in %s. Take a new backup.".formatted(keyFile));
   }
 }

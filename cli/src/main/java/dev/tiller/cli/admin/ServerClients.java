@@ -9,8 +9,8 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
-import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
+import dev.tiller.server.admin.ClusterFiles;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 
-/** A client of the whole cluster, and one of each server, which trust the CAs in a cluster's directory. */
+/**
+ * A client of the whole cluster, and one of each server, which trust the CAs in a cluster's
+ * directory.
+ */
 final class ServerClients implements AutoCloseable {
   final TillerClient cluster;
   private final Map<Integer, TillerClient> clientsById = new LinkedHashMap<>();
@@ -27,13 +30,18 @@ final class ServerClients implements AutoCloseable {
     ClientConfig config = options.createConfig();
     cluster = createClient(config, config.servers(), files);
     for (ServerStatus server : cluster.execute(Api.getCluster()).servers()) {
-      Member member = Member.newBuilder().setHost(server.host()).setHttpPort(server.httpPort()).build();
-      clientsById.put(server.id(), createClient(config, List.of(URI.create(ServerAddresses.formatHttpUrl(member))), files));
+      Member member =
+          Member.newBuilder().setHost(server.host()).setHttpPort(server.httpPort()).build();
+      clientsById.put(
+          server.id(),
+          createClient(config, List.of(URI.create(ServerAddresses.formatHttpUrl(member))), files));
     }
   }
 
-  private static TillerClient createClient(ClientConfig config, List<URI> servers, ClusterFiles files) {
-    return new TillerClient(new ClientConfig(servers, config.token(), files.getCaCertificateFile(), config.timeout()));
+  private static TillerClient createClient(
+      ClientConfig config, List<URI> servers, ClusterFiles files) {
+    return new TillerClient(
+        new ClientConfig(servers, config.token(), files.getCaCertificateFile(), config.timeout()));
   }
 
   /** Sends each server the request for its id, in turn, and stops at the first failure. */

@@ -1,22 +1,22 @@
 package dev.tiller.cli.admin;
 
-import dev.tiller.client.json.ApiJson;
-import com.google.common.collect.Lists;
-import dev.tiller.client.model.TokenPermission;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.Api;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.CreatedToken;
 import dev.tiller.client.model.TokenInfo;
+import dev.tiller.client.model.TokenPermission;
 import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.protocol.tls.JoinToken;
@@ -66,14 +66,17 @@ public final class TokenCommands {
               names = "--permission",
               split = ",",
               paramLabel = "NAME",
-              description = "What a read or deploy token may do besides: scale, exec, drain or backup.")
+              description =
+                  "What a read or deploy token may do besides: scale, exec, drain or backup.")
           @Nullable List<TokenPermission> permissions,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws IOException {
     String namespaces = client.findExplicitNamespace();
     if ((namespaces != null || permissions != null) && role == TokenRole.JOIN) {
-      throw new CommandException("%s does not apply to a join token".formatted(namespaces != null ? "--namespace" : "--permission"));
+      throw new CommandException(
+          "%s does not apply to a join token"
+              .formatted(namespaces != null ? "--namespace" : "--permission"));
     }
     CreatedToken token =
         role == TokenRole.JOIN
@@ -83,7 +86,8 @@ public final class TokenCommands {
                 name,
                 role,
                 ttl,
-                namespaces == null ? null : Splitter.on(',').trimResults().splitToList(namespaces), permissions);
+                namespaces == null ? null : Splitter.on(',').trimResults().splitToList(namespaces),
+                permissions);
     output.printMessage(token, token.secret());
   }
 
@@ -95,7 +99,13 @@ public final class TokenCommands {
             .addColumn("Name", TokenInfo::name)
             .addColumn("Role", TokenInfo::role)
             .addColumn("Namespaces", token -> String.join(",", token.namespaces()))
-            .addColumn("Permissions", token -> token.permissions() == null ? null : String.join(",", Lists.transform(token.permissions(), ApiJson::formatEnum)))
+            .addColumn(
+                "Permissions",
+                token ->
+                    token.permissions() == null
+                        ? null
+                        : String.join(
+                            ",", Lists.transform(token.permissions(), ApiJson::formatEnum)))
             .addColumn("Created", TokenInfo::createdAt)
             .addColumn("Expires", TokenInfo::expiresAt));
   }

@@ -37,7 +37,10 @@ final class ImportCommand {
     void run() throws IOException;
   }
 
-  @Parameters(paramLabel = "FILE", arity = "1..*", description = "A Nomad job file, in HCL or JSON.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "A Nomad job file, in HCL or JSON.")
   List<Path> files = new ArrayList<>();
 
   @Option(
@@ -47,13 +50,17 @@ final class ImportCommand {
       description = "The value of a variable. It overrides --var-file and NOMAD_VAR_K.")
   List<Assignment> assignments = new ArrayList<>();
 
-  @Option(names = "--var-file", paramLabel = "FILE", description = "Values of variables, in HCL or JSON.")
+  @Option(
+      names = "--var-file",
+      paramLabel = "FILE",
+      description = "Values of variables, in HCL or JSON.")
   List<Path> variableFiles = new ArrayList<>();
 
   @Option(
       names = {"-o", "--output-dir"},
       paramLabel = "DIR",
-      description = "Write NAME.yaml there for each file, instead of printing. It replaces no file.")
+      description =
+          "Write NAME.yaml there for each file, instead of printing. It replaces no file.")
   @Nullable Path outputDirectory;
 
   private int failedFileCount;
@@ -64,9 +71,11 @@ final class ImportCommand {
     var importer = new NomadImporter(readVariables());
     Map<Path, SourceFile> sources = new LinkedHashMap<>();
     for (Path file : files) {
-      runForFile(file, () -> sources.computeIfAbsent(file, _ -> importer.readFile(file, readText(file))));
+      runForFile(
+          file, () -> sources.computeIfAbsent(file, _ -> importer.readFile(file, readText(file))));
     }
-    sources.forEach((file, source) -> runForFile(file, () -> writeJobs(file, source.convertJobs())));
+    sources.forEach(
+        (file, source) -> runForFile(file, () -> writeJobs(file, source.convertJobs())));
     Output.printProgress(
         "imported %d jobs; of %d files, %d are incomplete and %d failed"
             .formatted(jobCount, files.size(), incompleteFileCount, failedFileCount));
@@ -78,11 +87,12 @@ final class ImportCommand {
 
   private InputVariables readVariables() {
     var variables = new InputVariables();
-    System.getenv().forEach((name, value) -> {
-      if (name.startsWith(VARIABLE_PREFIX)) {
-        variables.addArgument(name.substring(VARIABLE_PREFIX.length()), value);
-      }
-    });
+    System.getenv()
+        .forEach((name, value) -> {
+          if (name.startsWith(VARIABLE_PREFIX)) {
+            variables.addArgument(name.substring(VARIABLE_PREFIX.length()), value);
+          }
+        });
     variableFiles.forEach(file -> runForFile(file, () -> variables.addFile(file, readText(file))));
     if (failedFileCount > 0) {
       throw new CommandException("a --var-file is invalid, so nothing was imported");
@@ -94,7 +104,8 @@ final class ImportCommand {
   private static String readText(Path file) {
     try {
       if (Files.size(file) > JobFileReader.MAX_FILE_BYTES) {
-        throw new CommandException("%s exceeds %d bytes".formatted(file, JobFileReader.MAX_FILE_BYTES));
+        throw new CommandException(
+            "%s exceeds %d bytes".formatted(file, JobFileReader.MAX_FILE_BYTES));
       }
       return TextFiles.readText(file);
     } catch (IOException failure) {
@@ -106,7 +117,8 @@ final class ImportCommand {
     try {
       action.run();
     } catch (SourceException invalid) {
-      Output.printProgress("%s:%d: error: %s".formatted(file, invalid.getLine(), invalid.getMessage()));
+      Output.printProgress(
+          "%s:%d: error: %s".formatted(file, invalid.getLine(), invalid.getMessage()));
       failedFileCount++;
     } catch (IOException | UncheckedIOException | CommandException failure) {
       Failures.reportFailure(failure);
@@ -126,14 +138,16 @@ final class ImportCommand {
     if (outputDirectory == null) {
       Output.writeBytes(content);
     } else {
-      String name = String.valueOf(file.getFileName()).replaceFirst("(\\.nomad)?(\\.hcl|\\.json)?$", "");
+      String name =
+          String.valueOf(file.getFileName()).replaceFirst("(\\.nomad)?(\\.hcl|\\.json)?$", "");
       Files.write(
           Files.createDirectories(outputDirectory).resolve(name + ".yaml"),
           content,
           StandardOpenOption.CREATE_NEW);
     }
     jobCount += conversion.jobCount();
-    if (conversion.findings().stream().anyMatch(finding -> finding.kind() == Finding.Kind.UNSUPPORTED)) {
+    if (conversion.findings().stream()
+        .anyMatch(finding -> finding.kind() == Finding.Kind.UNSUPPORTED)) {
       incompleteFileCount++;
     }
   }

@@ -117,7 +117,9 @@ public final class JobCommands {
         output);
   }
 
-  @Command(name = "import", description = "Convert Nomad job files to Tiller's. It needs no cluster.")
+  @Command(
+      name = "import",
+      description = "Convert Nomad job files to Tiller's. It needs no cluster.")
   int importJobs(@Mixin ImportCommand command) {
     return command.importFiles();
   }

@@ -33,23 +33,37 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tiller login}. */
-@Command(name = "login", description = "Get a token through single sign-on, and keep it for later commands.")
+@Command(
+    name = "login",
+    description = "Get a token through single sign-on, and keep it for later commands.")
 public final class LoginCommand implements Callable<Integer> {
   private static final Duration BROWSER_TIMEOUT = Duration.ofMinutes(10);
 
-  @Option(names = "--provider", paramLabel = "NAME", description = "Default: the only one for people.")
+  @Option(
+      names = "--provider",
+      paramLabel = "NAME",
+      description = "Default: the only one for people.")
   @Nullable String provider;
 
-  @Option(names = "--role", paramLabel = "ROLE", description = "Default: the highest that a rule gives you.")
+  @Option(
+      names = "--role",
+      paramLabel = "ROLE",
+      description = "Default: the highest that a rule gives you.")
   @Nullable TokenRole role;
 
   @Option(names = "--device", description = "Finish the login in a browser on another machine.")
   boolean usesDeviceFlow;
 
-  @Option(names = "--jwt-file", paramLabel = "FILE", description = "Exchange this JWT, as of a CI system; - is standard input.")
+  @Option(
+      names = "--jwt-file",
+      paramLabel = "FILE",
+      description = "Exchange this JWT, as of a CI system; - is standard input.")
   @Nullable Path jwtFile;
 
-  @Option(names = "--port", paramLabel = "PORT", description = "The local port for the browser's redirect. Default: 7450.")
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The local port for the browser's redirect. Default: 7450.")
   int port = 7450;
 
   @Mixin final ClientOptions options = new ClientOptions();
@@ -87,13 +101,18 @@ public final class LoginCommand implements Callable<Integer> {
     if (provider == null || usesDeviceFlow) {
       throw new CommandException("--jwt-file needs --provider, and excludes --device");
     }
-    String jwt = file.toString().equals("-") ? new String(System.in.readAllBytes(), UTF_8) : TextFiles.readText(file);
+    String jwt =
+        file.toString().equals("-")
+            ? new String(System.in.readAllBytes(), UTF_8)
+            : TextFiles.readText(file);
     return finishLogin(client, LoginRequest.ofJwt(provider, jwt.strip()));
   }
 
   private LoginResult runCodeFlow(TillerClient client) throws IOException, InterruptedException {
     try (var listener = new RedirectListener(port)) {
-      LoginChallenge challenge = client.execute(LoginApi.startLogin(new LoginStart(selectProvider(client), listener.getUri())));
+      LoginChallenge challenge =
+          client.execute(
+              LoginApi.startLogin(new LoginStart(selectProvider(client), listener.getUri())));
       Output.printProgress("Log in at " + challenge.url());
       openBrowser(challenge.url());
       String code = listener.awaitCode(requireNonNull(challenge.state()), BROWSER_TIMEOUT);
@@ -103,8 +122,10 @@ public final class LoginCommand implements Callable<Integer> {
 
   /** The provider ends the wait when the code expires. */
   private LoginResult runDeviceFlow(TillerClient client) throws InterruptedException {
-    LoginChallenge challenge = client.execute(LoginApi.startLogin(new LoginStart(selectProvider(client), null)));
-    Output.printProgress("Enter the code %s at %s".formatted(challenge.userCode(), challenge.url()));
+    LoginChallenge challenge =
+        client.execute(LoginApi.startLogin(new LoginStart(selectProvider(client), null)));
+    Output.printProgress(
+        "Enter the code %s at %s".formatted(challenge.userCode(), challenge.url()));
     LoginResult result;
     do {
       Thread.sleep(Duration.ofSeconds(Math.max(1, requireNonNull(challenge.intervalSeconds()))));
@@ -118,7 +139,10 @@ public final class LoginCommand implements Callable<Integer> {
   }
 
   private String selectProvider(TillerClient client) {
-    List<String> names = provider != null ? List.of(provider) : client.execute(LoginApi.getLoginOptions()).providers();
+    List<String> names =
+        provider != null
+            ? List.of(provider)
+            : client.execute(LoginApi.getLoginOptions()).providers();
     if (names.size() != 1) {
       throw new CommandException(
           names.isEmpty()
@@ -136,7 +160,8 @@ public final class LoginCommand implements Callable<Integer> {
               .redirectError(Redirect.DISCARD)
               .start();
     } catch (IOException _) {
-      Output.printProgress("No browser could be started. Open that URL on this machine, or use --device.");
+      Output.printProgress(
+          "No browser could be started. Open that URL on this machine, or use --device.");
     }
   }
 }

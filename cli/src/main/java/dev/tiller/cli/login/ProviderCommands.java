@@ -40,13 +40,15 @@ public final class ProviderCommands {
       throw new CommandException(file + ": name: is required");
     }
     Acknowledgement result = client.execute(LoginApi.putProvider(name, provider));
-    output.printMessage(result, name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": unchanged" : ": saved"));
+    output.printMessage(
+        result, name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": unchanged" : ": saved"));
   }
 
   private static ProviderDefinition readDefinition(Path file) throws IOException {
     var yaml = YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
     try (JsonParser parser = yaml.createParser(TextFiles.readText(file))) {
-      ProviderDefinition provider = ApiJson.createStrictReader(ProviderDefinition.class).readValue(parser);
+      ProviderDefinition provider =
+          ApiJson.createStrictReader(ProviderDefinition.class).readValue(parser);
       if (provider == null) {
         throw new CommandException(file + " defines no provider");
       }
@@ -69,8 +71,13 @@ public final class ProviderCommands {
   }
 
   @Command(name = "delete", description = "Delete a provider, and revoke the tokens of its logins.")
-  void deleteProvider(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client, @Mixin Output output) {
+  void deleteProvider(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
     Acknowledgement result = client.execute(LoginApi.deleteProvider(name));
-    output.printMessage(result, name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": deleted"));
+    output.printMessage(
+        result,
+        name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": deleted"));
   }
 }

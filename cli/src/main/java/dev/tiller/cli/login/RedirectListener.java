@@ -1,6 +1,5 @@
 package dev.tiller.cli.login;
 
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.oauth2.sdk.AuthorizationResponse;
@@ -12,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tiller.cli.support.CommandException;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -30,7 +30,8 @@ final class RedirectListener implements AutoCloseable {
     try {
       server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), port), 0);
     } catch (BindException _) {
-      throw new CommandException("port %d of %s is in use; pass --port or --device".formatted(port, HOST));
+      throw new CommandException(
+          "port %d of %s is in use; pass --port or --device".formatted(port, HOST));
     }
   }
 
@@ -45,7 +46,8 @@ final class RedirectListener implements AutoCloseable {
         PATH,
         exchange -> {
           try {
-            var response = AuthorizationResponse.parse(URI.create(getUri()).resolve(exchange.getRequestURI()));
+            var response =
+                AuthorizationResponse.parse(URI.create(getUri()).resolve(exchange.getRequestURI()));
             if (new State(state).equals(response.getState())) {
               sendText(exchange, 200, "You can close this page, and return to the terminal.");
               responses.add(response);
@@ -59,10 +61,13 @@ final class RedirectListener implements AutoCloseable {
     server.start();
     AuthorizationResponse response = responses.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
     if (response == null) {
-      throw new CommandException("the login was not finished within %d minutes".formatted(timeout.toMinutes()));
+      throw new CommandException(
+          "the login was not finished within %d minutes".formatted(timeout.toMinutes()));
     } else if (!response.indicatesSuccess()) {
       ErrorObject error = response.toErrorResponse().getErrorObject();
-      throw new CommandException("the provider refuses the login: %s (%s)".formatted(error.getDescription(), error.getCode()));
+      throw new CommandException(
+          "the provider refuses the login: %s (%s)"
+              .formatted(error.getDescription(), error.getCode()));
     }
     return String.valueOf(response.toSuccessResponse().getAuthorizationCode());
   }

@@ -11,7 +11,8 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param command the job, or the init command or sidecar, that stands for the task
  */
-record CommandConverter(Block task, TaskVariables variables, ObjectNode command, Findings findings) {
+record CommandConverter(
+    Block task, TaskVariables variables, ObjectNode command, Findings findings) {
   private static final Pattern RELATIVE_PATH =
       Pattern.compile("(?<=^|[\\s=:])(?:\\./)?(local|secrets)/");
   private static final Pattern SHARED_PATH = Pattern.compile("(?<=^|[\\s=:])(?:\\.\\./|/)?alloc/");
@@ -23,7 +24,8 @@ record CommandConverter(Block task, TaskVariables variables, ObjectNode command,
     arguments.removeIf(String::isEmpty);
     switch (driver) {
       case "docker", "podman", "containerd-driver" -> {
-        String image = variables.translateConstant(config.getText("image", ""), config.getLine("image"));
+        String image =
+            variables.translateConstant(config.getText("image", ""), config.getLine("image"));
         command.put("image", image.replaceFirst("^(docker|https?)://", ""));
         addArguments("command", config.listTexts("entrypoint"), config.getLine("entrypoint"));
         arguments.addAll(config.listTexts("args"));
@@ -34,17 +36,20 @@ record CommandConverter(Block task, TaskVariables variables, ObjectNode command,
         arguments.addAll(config.listTexts("args"));
         addArguments("command", arguments, config.getLine("args"));
         if (driver.equals("raw_exec")) {
-          findings.addNote(task.getLine("driver"), "the command runs in a sandbox, and not as root");
+          findings.addNote(
+              task.getLine("driver"), "the command runs in a sandbox, and not as root");
         }
       }
       default -> {
         config.markRead();
-        findings.addUnsupported(task.getLine("driver"), "the driver %s: Tiller runs processes and containers", driver);
+        findings.addUnsupported(
+            task.getLine("driver"), "the driver %s: Tiller runs processes and containers", driver);
       }
     }
     Block env = task.getBlock("env");
     env.getTexts()
-        .forEach((name, value) -> command.withObjectProperty("env").put(name, translateText(value, env.getLine(name))));
+        .forEach((name, value) ->
+            command.withObjectProperty("env").put(name, translateText(value, env.getLine(name))));
   }
 
   private static List<String> listJavaArguments(Block config) {
@@ -57,14 +62,20 @@ record CommandConverter(Block task, TaskVariables variables, ObjectNode command,
   }
 
   private void addArguments(String field, List<String> arguments, int line) {
-    arguments.forEach(argument -> command.withArrayProperty(field).add(translateText(argument, line)));
+    arguments.forEach(
+        argument -> command.withArrayProperty(field).add(translateText(argument, line)));
   }
 
-  /** A container's working directory is not "/" in Tiller, and the shared directory is elsewhere. */
+  /**
+   * A container's working directory is not "/" in Tiller, and the shared directory is elsewhere.
+   */
   private String translateText(String text, int line) {
     String translated = SHARED_PATH.matcher(text).replaceAll("\\${TILLER_TASK_DIR}/alloc/");
     return variables.translate(
-        NomadGroup.isContainer(task) ? RELATIVE_PATH.matcher(translated).replaceAll("/$1/") : translated, line);
+        NomadGroup.isContainer(task)
+            ? RELATIVE_PATH.matcher(translated).replaceAll("/$1/")
+            : translated,
+        line);
   }
 
   /** Converts the settings that all commands of a Tiller task share. {@code command} is the job. */
@@ -73,7 +84,10 @@ record CommandConverter(Block task, TaskVariables variables, ObjectNode command,
     String user = task.findText("user");
     if (user != null) {
       command.put("user", variables.translateConstant(user, task.getLine("user")));
-      findings.addNote(task.getLine("user"), "start the workers with --allow-user %s", user.replaceFirst(":.*", ""));
+      findings.addNote(
+          task.getLine("user"),
+          "start the workers with --allow-user %s",
+          user.replaceFirst(":.*", ""));
     }
     if (!command.has("image")) {
       return;
@@ -85,7 +99,8 @@ record CommandConverter(Block task, TaskVariables variables, ObjectNode command,
       auth.markRead();
       command.put("registry_secret", "registry-login");
       findings.addNote(
-          auth.getLine(), "store the file that `skopeo login` writes with `tiller secret put registry-login`");
+          auth.getLine(),
+          "store the file that `skopeo login` writes with `tiller secret put registry-login`");
     }
   }
 }

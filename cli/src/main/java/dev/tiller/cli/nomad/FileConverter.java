@@ -39,27 +39,35 @@ record FileConverter(
       // The task does not get it.
       identity.markRead();
     } else if (audiences.size() != 1 || name.equals("default") || identity.isTrue("env")) {
-      findings.skipBlock(identity, "this identity: a task gets a JWT in a file, for one audience, and none for an API");
+      findings.skipBlock(
+          identity,
+          "this identity: a task gets a JWT in a file, for one audience, and none for an API");
     } else {
       String path = identity.getText("filepath", "secrets/nomad_%s.jwt".formatted(name));
-      ObjectNode file = output.objectNode().put("path", mounts.locateFile(path, identity.getLine()));
+      ObjectNode file =
+          output.objectNode().put("path", mounts.locateFile(path, identity.getLine()));
       file.withObjectProperty("identity").put("audience", audiences.getFirst());
       addFile(file, identity.getLine());
       identity.markRead();
-      findings.addNote(identity.getLine(), "the JWT has Tiller's issuer and claims, lasts an hour, and sends no signal");
+      findings.addNote(
+          identity.getLine(),
+          "the JWT has Tiller's issuer and claims, lasts an hour, and sends no signal");
     }
   }
 
   private void convertArtifact(Block artifact) {
-    String source = variables.translateConstant(artifact.getText("source", ""), artifact.getLine("source"));
+    String source =
+        variables.translateConstant(artifact.getText("source", ""), artifact.getLine("source"));
     String url = source.replaceFirst("[?&]checksum=[^&]*$", "");
     String checksum =
         artifact.getBlock("options").getText("checksum", source.substring(url.length()));
     String path = mounts.locateFile(artifact.getText("destination", "local/"), artifact.getLine());
     if (!url.matches("https?://.*")) {
-      findings.skipBlock(artifact, "the artifact %s: Tiller downloads only over http and https", source);
+      findings.skipBlock(
+          artifact, "the artifact %s: Tiller downloads only over http and https", source);
     } else if (!checksum.matches("(.*[=:])?\\p{XDigit}{64}")) {
-      findings.skipBlock(artifact, "the artifact %s needs options.checksum = \"sha256:...\"", source);
+      findings.skipBlock(
+          artifact, "the artifact %s needs options.checksum = \"sha256:...\"", source);
     } else {
       output
           .withArrayProperty("artifacts")
@@ -100,12 +108,18 @@ record FileConverter(
 
   private void addFile(ObjectNode file, int line) {
     var samePath =
-        output.path("files").valueStream().filter(other -> other.get("path").equals(file.get("path"))).findAny();
+        output
+            .path("files")
+            .valueStream()
+            .filter(other -> other.get("path").equals(file.get("path")))
+            .findAny();
     if (samePath.isEmpty()) {
       output.withArrayProperty("files").add(file);
     } else if (!samePath.get().equals(file)) {
       findings.addUnsupported(
-          line, "a second file at %s: a task's commands share their files", file.get("path").asString());
+          line,
+          "a second file at %s: a task's commands share their files",
+          file.get("path").asString());
     }
   }
 
@@ -119,7 +133,8 @@ record FileConverter(
       } else if (assignment.matches() && !textLine.contains("{{")) {
         command.withObjectProperty("env").put(assignment.group(1), assignment.group(3));
       } else {
-        findings.addUnsupported(line, "%s mixes a value of the task with a template's", textLine.strip());
+        findings.addUnsupported(
+            line, "%s mixes a value of the task with a template's", textLine.strip());
       }
     }
     return String.join("\n", remainingLines);

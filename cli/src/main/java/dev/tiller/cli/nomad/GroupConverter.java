@@ -52,7 +52,12 @@ final class GroupConverter {
     new ServiceConverter(group, ports, mainVariables, output, findings).convertServices();
     new PolicyConverter(group, output, findings).convertPolicies();
     convertMeta();
-    output.removeIf(field -> field.isContainer() && field.isEmpty() && field != output.get("parameters"));
+    output
+        .properties()
+        .removeIf(field ->
+            field.getValue().isContainer()
+                && field.getValue().isEmpty()
+                && !field.getKey().equals("parameters"));
     return output;
   }
 
@@ -63,7 +68,8 @@ final class GroupConverter {
       output.put("namespace", job.getText("namespace", ""));
     }
     if (group.getNomadType().equals("sysbatch")) {
-      findings.addUnsupported(job.getLine("type"), "sysbatch became batch, which runs on count workers");
+      findings.addUnsupported(
+          job.getLine("type"), "sysbatch became batch, which runs on count workers");
     }
     if (!group.getNomadType().equals("service")) {
       output.put("type", group.isBatch() ? "batch" : group.getNomadType());
@@ -83,7 +89,8 @@ final class GroupConverter {
     if (command == null) {
       return;
     }
-    TaskVariables variables = isMain ? mainVariables : new TaskVariables(group, task, ports, findings);
+    TaskVariables variables =
+        isMain ? mainVariables : new TaskVariables(group, task, ports, findings);
     var commandConverter = new CommandConverter(task, variables, command, findings);
     commandConverter.convertCommand();
     if (isMain) {
@@ -93,7 +100,8 @@ final class GroupConverter {
     }
     var mounts = new MountConverter(group, task, variables, output, findings);
     mounts.convertMounts();
-    new FileConverter(group, task, variables, mounts, services, output, command, findings).convertFiles();
+    new FileConverter(group, task, variables, mounts, services, output, command, findings)
+        .convertFiles();
     variables.getScriptVariables().forEach(command.withObjectProperty("env")::put);
     if (command.get("env").isEmpty()) {
       command.remove("env");
@@ -106,14 +114,19 @@ final class GroupConverter {
     String hook = lifecycle.getText("hook", "");
     boolean isSidecar = lifecycle.isTrue("sidecar") || hook.isEmpty();
     if (!isSidecar && !hook.equals("prestart")) {
-      findings.skipBlock(task, "the %s task %s: Tiller has init commands and sidecars", hook, task.getLabel());
+      findings.skipBlock(
+          task, "the %s task %s: Tiller has init commands and sidecars", hook, task.getLabel());
       return null;
     } else if (!NomadGroup.isContainer(task) && output.has("image")) {
       findings.addUnsupported(
-          task.getLine(), "the task %s runs in the job's image, and not on the worker", task.getLabel());
+          task.getLine(),
+          "the task %s runs in the job's image, and not on the worker",
+          task.getLabel());
     } else if (hook.isEmpty() && group.isBatch()) {
       findings.addUnsupported(
-          task.getLine(), "the task %s became a sidecar, so the job does not wait for it", task.getLabel());
+          task.getLine(),
+          "the task %s became a sidecar, so the job does not wait for it",
+          task.getLabel());
     }
     return output
         .withArrayProperty(isSidecar ? "sidecars" : "init")
@@ -126,7 +139,8 @@ final class GroupConverter {
     Block main = group.getMainTask();
     for (String name : List.of("user", "kill_signal")) {
       if (task.findText(name) != null && !task.getText(name, "").equals(main.getText(name, ""))) {
-        findings.addUnsupported(task.getLine(name), "%s: all commands have that of the main task", name);
+        findings.addUnsupported(
+            task.getLine(name), "%s: all commands have that of the main task", name);
       }
     }
     if (output.has("registry_secret")) {
@@ -146,16 +160,22 @@ final class GroupConverter {
   }
 
   private void convertMeta() {
-    mainVariables.getMeta().forEach((key, value) -> {
-      String parameter = TaskVariables.toParameterName(key);
-      if (output.at("/parameters/optional").valueStream().anyMatch(name -> name.asString().equals(parameter))) {
-        // A dispatch overrides the variable.
-        output.withObjectProperty("env").put(parameter, value);
-      } else if (Labels.isValid(key, value)) {
-        output.withObjectProperty("labels").put(key, value);
-      } else if (!value.isEmpty()) {
-        findings.addNote(group.job().getBlock("meta").getLine(key), "meta.%s is no valid label", key);
-      }
-    });
+    mainVariables
+        .getMeta()
+        .forEach((key, value) -> {
+          String parameter = TaskVariables.toParameterName(key);
+          if (output
+              .at("/parameters/optional")
+              .valueStream()
+              .anyMatch(name -> name.asString().equals(parameter))) {
+            // A dispatch overrides the variable.
+            output.withObjectProperty("env").put(parameter, value);
+          } else if (Labels.isValid(key, value)) {
+            output.withObjectProperty("labels").put(key, value);
+          } else if (!value.isEmpty()) {
+            findings.addNote(
+                group.job().getBlock("meta").getLine(key), "meta.%s is no valid label", key);
+          }
+        });
   }
 }

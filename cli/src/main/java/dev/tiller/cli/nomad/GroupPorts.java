@@ -30,26 +30,34 @@ final class GroupPorts {
       Block config = task.getBlock("config");
       var _ = config.listTexts("ports");
       Block portMap = config.getBlock("port_map");
-      portMap.getTexts().keySet().forEach(label -> mappedPorts.put(label, portMap.getInteger(label, 0)));
+      portMap
+          .getTexts()
+          .keySet()
+          .forEach(label -> mappedPorts.put(label, portMap.getInteger(label, 0)));
       String mode = config.getText("network_mode", "bridge");
       usesHostNetwork |= mode.equals("host");
       if (!List.of("host", "bridge").contains(mode)) {
         findings.addUnsupported(
-            config.getLine("network_mode"), "network_mode %s: Tiller has no container networks", mode);
+            config.getLine("network_mode"),
+            "network_mode %s: Tiller has no container networks",
+            mode);
       }
     }
     mapsPorts = !usesHostNetwork;
     for (Block network : networks) {
       String mode = network.getText("mode", "host");
       if (!List.of("host", "bridge").contains(mode)) {
-        findings.addUnsupported(network.getLine("mode"), "network mode %s: Tiller has no CNI", mode);
+        findings.addUnsupported(
+            network.getLine("mode"), "network mode %s: Tiller has no CNI", mode);
       }
       for (Block port : network.listBlocks("port")) {
         int staticPort = port.getInteger("static", 0);
-        int taskPort = Math.max(0, port.getInteger("to", mappedPorts.getOrDefault(port.getLabel(), 0)));
+        int taskPort =
+            Math.max(0, port.getInteger("to", mappedPorts.getOrDefault(port.getLabel(), 0)));
         if (!mapsPorts && taskPort != 0 && taskPort != staticPort) {
           if (mode.equals("bridge")) {
-            findings.addUnsupported(port.getLine("to"), "port.to requires a container's own network");
+            findings.addUnsupported(
+                port.getLine("to"), "port.to requires a container's own network");
           } else {
             findings.addNote(port.getLine("to"), "port.to has no effect on the worker's network");
           }

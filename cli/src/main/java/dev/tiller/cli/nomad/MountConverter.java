@@ -24,7 +24,8 @@ final class MountConverter {
   private final List<Binding> bindings = new ArrayList<>();
   private final List<Binding> usedBindings = new ArrayList<>();
 
-  MountConverter(NomadGroup group, Block task, TaskVariables variables, ObjectNode output, Findings findings) {
+  MountConverter(
+      NomadGroup group, Block task, TaskVariables variables, ObjectNode output, Findings findings) {
     this.group = group;
     this.task = task;
     this.variables = variables;
@@ -40,11 +41,13 @@ final class MountConverter {
     for (String volume : config.listTexts("volumes")) {
       List<String> parts = Splitter.on(':').splitToList(resolveDirectories(volume, line));
       if (parts.size() < 2) {
-        findings.addNote(line, "the volume %s is a directory of the container's file system", volume);
+        findings.addNote(
+            line, "the volume %s is a directory of the container's file system", volume);
       } else if (hasNamedVolumes && !parts.getFirst().contains("/")) {
         addSlotVolume(parts.get(0), parts.get(1), line);
       } else {
-        addBinding(parts.get(0), parts.get(1), parts.size() > 2 && parts.get(2).contains("ro"), line);
+        addBinding(
+            parts.get(0), parts.get(1), parts.size() > 2 && parts.get(2).contains("ro"), line);
       }
     }
     config.listBlocks("mount").forEach(this::convertMount);
@@ -73,16 +76,22 @@ final class MountConverter {
     }
     String path = variables.translateConstant(mount.getText("destination", ""), mount.getLine());
     String source = volume.getText("source", label);
-    boolean isReadOnly = volume.isTrue("read_only") | mount.isTrue("read_only");
+    // Both must be read, or they are reported as unsupported.
+    boolean isMountReadOnly = mount.isTrue("read_only");
+    boolean isReadOnly = volume.isTrue("read_only") || isMountReadOnly;
     if (volume.isTrue("per_alloc")) {
       addSlotVolume(source, path, mount.getLine());
     } else {
       addVolume("host_volume", source, path, isReadOnly);
-      findings.addNote(volume.getLine(), "start the workers with --host-volume %s=PATH", NomadGroup.toName(source));
+      findings.addNote(
+          volume.getLine(),
+          "start the workers with --host-volume %s=PATH",
+          NomadGroup.toName(source));
     }
     volume.markRead();
     if (mount.getText("propagation_mode", "private").equals("bidirectional")) {
-      findings.addUnsupported(mount.getLine("propagation_mode"), "a task's mounts never reach the worker");
+      findings.addUnsupported(
+          mount.getLine("propagation_mode"), "a task's mounts never reach the worker");
     }
   }
 
@@ -121,18 +130,27 @@ final class MountConverter {
 
   private void addVolume(String field, String name, String path, boolean isReadOnly) {
     ObjectNode volume =
-        output.objectNode().put(field, NomadGroup.toName(name)).put("path", Path.of(path).normalize().toString());
+        output
+            .objectNode()
+            .put(field, NomadGroup.toName(name))
+            .put("path", Path.of(path).normalize().toString());
     // The commands of a Tiller task share their mounts.
-    if (output.path("volumes").valueStream().noneMatch(other -> isSameMount(other, volume, field))) {
+    if (output
+        .path("volumes")
+        .valueStream()
+        .noneMatch(other -> isSameMount(other, volume, field))) {
       output.withArrayProperty("volumes").add(isReadOnly ? volume.put("read_only", true) : volume);
     }
   }
 
   private static boolean isSameMount(JsonNode first, ObjectNode second, String field) {
-    return first.path(field).equals(second.path(field)) && first.path("path").equals(second.path("path"));
+    return first.path(field).equals(second.path(field))
+        && first.path("path").equals(second.path("path"));
   }
 
-  /** Returns the path in Tiller of {@code destination}, which is relative to the task's directory. */
+  /**
+   * Returns the path in Tiller of {@code destination}, which is relative to the task's directory.
+   */
   String locateFile(String destination, int line) {
     Path path = Path.of(resolveDirectories(destination, line).replaceFirst("^/+", "")).normalize();
     Binding binding = findBinding(path);
@@ -147,7 +165,10 @@ final class MountConverter {
   }
 
   private @Nullable Binding findBinding(Path path) {
-    return bindings.stream().filter(binding -> path.startsWith(binding.source)).findFirst().orElse(null);
+    return bindings.stream()
+        .filter(binding -> path.startsWith(binding.source))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Follows the last {@link #locateFile}. */
@@ -155,9 +176,12 @@ final class MountConverter {
     for (Binding binding : bindings) {
       if (usedBindings.contains(binding)) {
         continue;
-      } else if (binding.source.startsWith("alloc") && group.tasks().size() > 1) {
+      }
+      if (binding.source.startsWith("alloc") && group.tasks().size() > 1) {
         findings.addUnsupported(
-            binding.line, "the mount at %s: a task's commands share files in /task", binding.target);
+            binding.line,
+            "the mount at %s: a task's commands share files in /task",
+            binding.target);
       } else {
         findings.addNote(
             binding.line,

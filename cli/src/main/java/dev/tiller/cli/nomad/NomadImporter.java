@@ -24,8 +24,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /**
- * Converts Nomad job files. Read all of them first, so that a template can list a service of another
- * file. Each method throws {@link SourceException} for an invalid file.
+ * Converts Nomad job files. Read all of them first, so that a template can list a service of
+ * another file. Each method throws {@link SourceException} for an invalid file.
  */
 public final class NomadImporter {
   private static final YAMLMapper YAML =
@@ -50,7 +50,8 @@ public final class NomadImporter {
     private SourceFile(Block root) {
       this.root = root;
       for (Block job : root.listBlocks("job")) {
-        NomadGroup.listGroups(job).forEach(group -> groups.add(new GroupConverter(group, findings)));
+        NomadGroup.listGroups(job)
+            .forEach(group -> groups.add(new GroupConverter(group, findings)));
       }
       if (groups.isEmpty()) {
         throw new SourceException(1, "the file has no job block");
@@ -78,7 +79,8 @@ public final class NomadImporter {
         }
         var _ = JobSpecParser.parseJob(job.name(), job.definition());
       } catch (InvalidFieldException | JobFileException invalid) {
-        findings.addUnsupported(line, "the converted job is invalid: %s", String.valueOf(invalid.getMessage()));
+        findings.addUnsupported(
+            line, "the converted job is invalid: %s", String.valueOf(invalid.getMessage()));
       }
     }
   }

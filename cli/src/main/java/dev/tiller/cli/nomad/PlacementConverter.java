@@ -20,8 +20,13 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
     }
     String pool = group.job().getText("node_pool", "default");
     if (!pool.equals("default") && !pool.equals("all")) {
-      output.withArrayProperty("constraints").addObject().put("attribute", "meta.pool").put("value", pool);
-      findings.addNote(group.job().getLine("node_pool"), "start the pool's workers with --meta pool=%s", pool);
+      output
+          .withArrayProperty("constraints")
+          .addObject()
+          .put("attribute", "meta.pool")
+          .put("value", pool);
+      findings.addNote(
+          group.job().getLine("node_pool"), "start the pool's workers with --meta pool=%s", pool);
     }
     group.listBlocks("constraint").forEach(this::convertConstraint);
     for (Block affinity : group.listBlocks("affinity")) {
@@ -52,8 +57,10 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
         output.withArrayProperty("constraints").addObject().put("operator", "distinct_hosts");
       }
       constraint.markRead();
-    } else if (constraint.findText("distinct_property") != null || operator.equals("distinct_property")) {
-      addSpread(constraint, constraint.getText("distinct_property", constraint.getText("attribute", "")));
+    } else if (constraint.findText("distinct_property") != null
+        || operator.equals("distinct_property")) {
+      addSpread(
+          constraint, constraint.getText("distinct_property", constraint.getText("attribute", "")));
       findings.skipBlock(constraint, "distinct_property became a spread, which is no guarantee");
     } else {
       ObjectNode condition = convertCondition(constraint);
@@ -76,10 +83,12 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
     String attribute = block.getText("attribute", "");
     if (attribute.matches("\\$\\{attr\\.(nomad|consul|vault|driver)\\..*")) {
       block.markRead();
-      findings.addNote(block.getLine(), "the condition on %s is omitted: it concerns Nomad's client", attribute);
+      findings.addNote(
+          block.getLine(), "the condition on %s is omitted: it concerns Nomad's client", attribute);
       return null;
     }
-    ObjectNode condition = output.objectNode().put("attribute", toAttribute(attribute, block.getLine()));
+    ObjectNode condition =
+        output.objectNode().put("attribute", toAttribute(attribute, block.getLine()));
     if (attribute.equals("${attr.cpu.arch}")) {
       value = value.replace("arm64", "aarch64");
     }
@@ -91,10 +100,12 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
       case "regexp" -> condition.put("operator", "regexp").put("value", value);
       case "is_set" -> condition.put("operator", "regexp").put("value", "^");
       case String name
-          when name.equals("set_contains_any") || (name.startsWith("set_contains") && elements.size() == 1) ->
+          when name.equals("set_contains_any")
+              || (name.startsWith("set_contains") && elements.size() == 1) ->
           condition.put("operator", "regexp").put("value", "(^|,) *(" + alternatives + ") *(,|$)");
       default -> {
-        findings.skipBlock(block, "the condition %s %s %s has no equivalent", attribute, operator, value);
+        findings.skipBlock(
+            block, "the condition %s %s %s has no equivalent", attribute, operator, value);
         return null;
       }
     }
@@ -111,7 +122,8 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
       case String other when other.startsWith("meta.") -> other;
       default -> {
         String key = NomadGroup.toName(name.replaceFirst("^(node|attr)\\.(meta\\.)?", ""));
-        findings.addNote(line, "%s became meta.%s; set it with the workers' --meta", reference, key);
+        findings.addNote(
+            line, "%s became meta.%s; set it with the workers' --meta", reference, key);
         yield "meta." + key;
       }
     };

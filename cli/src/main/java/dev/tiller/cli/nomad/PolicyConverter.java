@@ -123,7 +123,9 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     if (millis == null || millis == 0) {
       return;
     }
-    output.put("lease", Units.formatDuration(Math.clamp(millis, 20 * Units.SECOND, DEFAULT_MAX_LEASE_MILLIS)));
+    output.put(
+        "lease",
+        Units.formatDuration(Math.clamp(millis, 20 * Units.SECOND, DEFAULT_MAX_LEASE_MILLIS)));
     findings.addNote(
         disconnect.getLine(),
         "a disconnected worker's tasks run for the lease, %s, and are replaced only after it",
@@ -141,7 +143,8 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
       return;
     }
     if (expressions.size() > 1) {
-      findings.addUnsupported(periodic.getLine("crons"), "a job has one schedule, so only the first is kept");
+      findings.addUnsupported(
+          periodic.getLine("crons"), "a job has one schedule, so only the first is kept");
     }
     ObjectNode schedule = output.withObjectProperty("schedule");
     schedule.put("cron", toFiveFields(expressions.getFirst().strip(), periodic.getLine()));
@@ -152,7 +155,12 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
   /** Nomad's sixth field is the year. With seven, the first is the second. */
   private String toFiveFields(String expression, int line) {
     List<String> fields =
-        new ArrayList<>(List.of(CRON_ALIASES.getOrDefault(expression, expression).replace('?', '*').split("\\s+", -1)));
+        new ArrayList<>(
+            List.of(
+                CRON_ALIASES
+                    .getOrDefault(expression, expression)
+                    .replace('?', '*')
+                    .split("\\s+", -1)));
     if (fields.size() == 7 && !fields.removeFirst().matches("0+")) {
       findings.addUnsupported(line, "the seconds of %s: a schedule has whole minutes", expression);
     }
@@ -170,7 +178,8 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
       }
     }
     if (parameterized.getText("payload", "optional").equals("required")) {
-      findings.addUnsupported(parameterized.getLine("payload"), "a payload: pass the data as a parameter");
+      findings.addUnsupported(
+          parameterized.getLine("payload"), "a payload: pass the data as a parameter");
     }
   }
 }

@@ -36,7 +36,9 @@ final class ResourceConverter {
       memoryLimitMib +=
           Math.max(
               getMemoryMib(task),
-              Math.max(resources.getInteger("memory_max", 0), config.getInteger("memory_hard_limit", 0)));
+              Math.max(
+                  resources.getInteger("memory_max", 0),
+                  config.getInteger("memory_hard_limit", 0)));
       limitsCpu &= config.isTrue("cpu_hard_limit") || resources.getInteger("cores", 0) > 0;
     }
     output.put("cpu", Units.formatCpu(Math.ceilDiv(cpuMhz * 1000, MHZ_PER_CORE)));

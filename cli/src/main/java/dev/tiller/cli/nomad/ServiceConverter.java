@@ -12,7 +12,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Converts a group's services to tags, an export and a health check. */
 record ServiceConverter(
-    NomadGroup group, GroupPorts ports, TaskVariables variables, ObjectNode output, Findings findings) {
+    NomadGroup group,
+    GroupPorts ports,
+    TaskVariables variables,
+    ObjectNode output,
+    Findings findings) {
   private static final String TRAEFIK_PREFIX = "traefik.";
 
   /** Returns the name under which Nomad registers {@code service}. */
@@ -27,7 +31,8 @@ record ServiceConverter(
     for (Block service : group.listBlocks("service")) {
       String name = getServiceName(group, service, variables);
       if (!name.equals(group.name())) {
-        findings.addNote(service.getLine(), "discovery lists the service %s as the job %s", name, group.name());
+        findings.addNote(
+            service.getLine(), "discovery lists the service %s as the job %s", name, group.name());
       }
       String port = ports.findName(service.getText("port", ""));
       tags.addAll(convertTags(service, port));
@@ -80,7 +85,8 @@ record ServiceConverter(
   private static void routeToPort(List<String> tags, String port) {
     for (String tag : List.copyOf(tags)) {
       String router = tag.replaceFirst("(?s)^(traefik\\.http\\.routers\\.[^.]+)\\.rule=.*", "$1");
-      if (!router.equals(tag) && tags.stream().noneMatch(other -> other.startsWith(router + ".service="))) {
+      if (!router.equals(tag)
+          && tags.stream().noneMatch(other -> other.startsWith(router + ".service="))) {
         tags.add(router + ".service=" + port);
         tags.add("traefik.http.services.%1$s.loadbalancer.server.port=%1$s".formatted(port));
       }
@@ -103,21 +109,28 @@ record ServiceConverter(
     if (type.equals("script")) {
       ArrayNode command = result.put("type", "command").withArrayProperty("command");
       command.add(variables.translate(check.getText("command", ""), check.getLine()));
-      check.listTexts("args").forEach(argument -> command.add(variables.translate(argument, check.getLine())));
+      check
+          .listTexts("args")
+          .forEach(argument -> command.add(variables.translate(argument, check.getLine())));
     } else if (type.equals("http") && isPlainGet(check)) {
       String path = variables.translateConstant(check.getText("path", "/"), check.getLine("path"));
-      result.put("type", "http").put("port", port).put("path", path.startsWith("/") ? path : "/" + path);
+      result
+          .put("type", "http")
+          .put("port", port)
+          .put("path", path.startsWith("/") ? path : "/" + path);
     } else {
       result.put("type", "tcp").put("port", port);
       if (!type.equals("tcp")) {
-        findings.addNote(check.getLine(), "this check became a tcp check: an http check is a plain GET");
+        findings.addNote(
+            check.getLine(), "this check became a tcp check: an http check is a plain GET");
       }
       check.markRead();
     }
     PolicyConverter.copyDuration(check, "interval", result, "interval");
     PolicyConverter.copyDuration(check, "timeout", result, "timeout");
     int failureCount = check.getInteger("failures_before_critical", 0);
-    for (Block restart : List.of(service.getBlock("check_restart"), check.getBlock("check_restart"))) {
+    for (Block restart :
+        List.of(service.getBlock("check_restart"), check.getBlock("check_restart"))) {
       PolicyConverter.copyDuration(restart, "grace", result, "start_period");
       failureCount = Math.max(failureCount, restart.getInteger("limit", 0));
     }

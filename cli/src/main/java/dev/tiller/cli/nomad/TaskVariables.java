@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Expresses the variables that Nomad gives one task, as constants or as Tiller's variables. */
 final class TaskVariables {
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{\\s*([\\w.\\[\\]\"/-]+)\\s*}");
-  private static final Pattern NOMAD_NAME = Pattern.compile("(NOMAD_|attr\\.|meta\\.|node[.\\[]).*");
+  private static final Pattern NOMAD_NAME =
+      Pattern.compile("(NOMAD_|attr\\.|meta\\.|node[.\\[]).*");
   private static final Pattern PORT_VARIABLE =
       Pattern.compile("NOMAD_(HOST_|ALLOC_)?(PORT|IP|ADDR)_(.+)");
   private static final Pattern SCRIPT_VARIABLE = Pattern.compile("\\$\\{?(NOMAD_\\w+)");
@@ -34,7 +35,9 @@ final class TaskVariables {
     this.findings = findings;
   }
 
-  /** Returns the directory that stands for the task's "local" or "secrets", or the group's "alloc". */
+  /**
+   * Returns the directory that stands for the task's "local" or "secrets", or the group's "alloc".
+   */
   String getDirectory(String name) {
     if (name.equals("alloc")) {
       return "${TILLER_TASK_DIR}/alloc";
@@ -73,12 +76,15 @@ final class TaskVariables {
 
   /** Defines the variables of Nomad that {@code text} may read, if it is a script. */
   void noteScript(String text, int line) {
-    SCRIPT_VARIABLE.matcher(text).results().forEach(match -> {
-      String value = findValue(match.group(1));
-      if (value != null) {
-        scriptVariables.put(match.group(1), value);
-      }
-    });
+    SCRIPT_VARIABLE
+        .matcher(text)
+        .results()
+        .forEach(match -> {
+          String value = findValue(match.group(1));
+          if (value != null) {
+            scriptVariables.put(match.group(1), value);
+          }
+        });
     if (text.contains(".service.consul")) {
       findings.addUnsupported(line, "a name in .service.consul: Tiller has no DNS; use a template");
     }
@@ -108,7 +114,8 @@ final class TaskVariables {
   /** Returns the value of {@code name} if it is the same for every task, or else null. */
   @Nullable String findConstant(String name) {
     Matcher port = PORT_VARIABLE.matcher(name);
-    String portName = port.matches() && port.group(2).equals("PORT") ? ports.findName(port.group(3)) : null;
+    String portName =
+        port.matches() && port.group(2).equals("PORT") ? ports.findName(port.group(3)) : null;
     if (portName != null) {
       return "HOST_".equals(port.group(1))
           ? ports.findFixedNumber(portName, /* isInTask= */ false)
@@ -148,7 +155,9 @@ final class TaskVariables {
       case "NOMAD_MEMORY_LIMIT" -> Integer.toString(ResourceConverter.getMemoryMib(task));
       case "NOMAD_CPU_LIMIT" -> Integer.toString(ResourceConverter.getCpuMhz(task));
       case "NOMAD_DC", "node.datacenter" ->
-          datacenters.size() == 1 && !datacenters.getFirst().contains("*") ? datacenters.getFirst() : null;
+          datacenters.size() == 1 && !datacenters.getFirst().contains("*")
+              ? datacenters.getFirst()
+              : null;
       case "attr.unique.network.ip-address", "attr.unique.platform.aws.local-ipv4" -> ADDRESS;
       case "attr.unique.hostname", "node.unique.name", "node.unique.id" -> "${TILLER_WORKER}";
       case "attr.kernel.name" -> "linux";

@@ -78,10 +78,15 @@ final class TemplateConverter {
           new Rule("\\$\\w+", match -> bindings.get(match.group())),
           new Rule(
               "(|\\.\\w.*|[$(].*)\\.(\\w+)",
-              match -> getField(evaluate(match.group(1).isEmpty() ? "." : match.group(1)), match.group(2))));
+              match ->
+                  getField(
+                      evaluate(match.group(1).isEmpty() ? "." : match.group(1)), match.group(2))));
 
   TemplateConverter(
-      Block template, TaskVariables variables, Map<String, ServiceAddress> services, Findings findings) {
+      Block template,
+      TaskVariables variables,
+      Map<String, ServiceAddress> services,
+      Findings findings) {
     this.template = template;
     this.variables = variables;
     this.services = services;
@@ -142,9 +147,11 @@ final class TemplateConverter {
   private void appendLiteral(String text, boolean trimsStart, boolean trimsEnd) {
     String trimmed = trimsStart ? text.stripLeading() : text;
     trimmed = trimsEnd ? trimmed.stripTrailing() : trimmed;
-    // Mustache drops the line break after a section's tag that is alone on its line, and Go keeps it.
+    // Mustache drops the line break after a section's tag that is alone on its line, and Go keeps
+    // it.
     int lineStart = output.lastIndexOf("\n") + 1;
-    boolean isTagAlone = output.substring(lineStart).matches("\\s*" + OPEN + "[#^/][^" + OPEN + "]*" + CLOSE);
+    boolean isTagAlone =
+        output.substring(lineStart).matches("\\s*" + OPEN + "[#^/][^" + OPEN + "]*" + CLOSE);
     output.append(isTagAlone && trimmed.startsWith("\n") ? "\n" : "").append(trimmed);
   }
 
@@ -183,13 +190,22 @@ final class TemplateConverter {
       String section = "services." + list.service.jobName();
       output.append(formatTag("#" + section));
       String endTag = formatTag("/" + section);
-      scope = new Scope(new Instance(list.service, /* isInSection= */ true), endTag + formatTag("^" + section), endTag);
-    } else if (keyword.equals("if") && argument.matches("\\$\\w+|(ne|gt) \\$\\w+ 0") && value == null
+      scope =
+          new Scope(
+              new Instance(list.service, /* isInSection= */ true),
+              endTag + formatTag("^" + section),
+              endTag);
+    } else if (keyword.equals("if")
+        && argument.matches("\\$\\w+|(ne|gt) \\$\\w+ 0")
+        && value == null
         && outerDot instanceof Instance) {
       // The index of a range is the only unbound variable there.
       output.append(formatTag("^-first"));
-      scope = new Scope(outerDot, formatTag("/-first") + formatTag("#-first"), formatTag("/-first"));
-    } else if (keyword.equals("with") && value != null && !(value instanceof Text text && text.mustache.isEmpty())) {
+      scope =
+          new Scope(outerDot, formatTag("/-first") + formatTag("#-first"), formatTag("/-first"));
+    } else if (keyword.equals("with")
+        && value != null
+        && !(value instanceof Text text && text.mustache.isEmpty())) {
       scope = new Scope(value, null, "");
     } else if (keyword.equals("if") && argument.startsWith("nomadVarExists ")) {
       scope = new Scope(outerDot, null, "");
@@ -208,7 +224,9 @@ final class TemplateConverter {
     if (pipe.matches()) {
       String quote = pipe.group(2).equals("trimSpace") ? "" : "\"";
       findings.addNote(line, "%s is approximated: a value is inserted as it is", pipe.group(2));
-      return evaluate(pipe.group(1)) instanceof Text text ? new Text(quote + text.mustache + quote) : null;
+      return evaluate(pipe.group(1)) instanceof Text text
+          ? new Text(quote + text.mustache + quote)
+          : null;
     }
     for (Rule rule : rules) {
       Matcher match = rule.pattern.matcher(expression.strip());
@@ -228,12 +246,16 @@ final class TemplateConverter {
   private @Nullable Value findVariableOrDefault(Matcher match) {
     String name = match.group(1) != null ? match.group(1) : match.group(2);
     Value value = findVariable(name);
-    return value != null || name.matches("(NOMAD_|attr\\.|meta\\.|node\\.).*") ? value : new Text(match.group(3));
+    return value != null || name.matches("(NOMAD_|attr\\.|meta\\.|node\\.).*")
+        ? value
+        : new Text(match.group(3));
   }
 
   private @Nullable Value getField(@Nullable Value owner, String field) {
     if (owner instanceof SecretPath secret) {
-      return field.equals("Data") || field.equals("data") ? secret : getSecret(secret.path + "/" + field);
+      return field.equals("Data") || field.equals("data")
+          ? secret
+          : getSecret(secret.path + "/" + field);
     } else if (owner instanceof Text text) {
       return field.equals("Value") ? text : null;
     } else if (!(owner instanceof Instance instance)) {
@@ -255,7 +277,11 @@ final class TemplateConverter {
       return new Text(
           instance.isInSection
               ? formatTag(name)
-              : formatTag("#" + section) + formatTag("#-first") + formatTag(name) + formatTag("/-first") + formatTag("/" + section));
+              : formatTag("#" + section)
+                  + formatTag("#-first")
+                  + formatTag(name)
+                  + formatTag("/-first")
+                  + formatTag("/" + section));
     }
   }
 

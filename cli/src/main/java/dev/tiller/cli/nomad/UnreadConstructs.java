@@ -17,48 +17,81 @@ final class UnreadConstructs {
     addHarmless("use `tiller job scale`", "group.scaling", "task.scaling");
     addHarmless("use `tiller task exec`", "task.action");
     addHarmless(
-        "the worker keeps each task's output, for `tiller task logs`", "task.logs", "config.logging");
+        "the worker keeps each task's output, for `tiller task logs`",
+        "task.logs",
+        "config.logging");
     addHarmless("Tiller does not reserve bandwidth", "network.mbits");
     addHarmless("Nomad ignores it too", "resources.iops", "resources.disk");
     addHarmless("ports listen on the worker's --address", "port.host_network");
     addHarmless(
         "the host name is the worker's, or tiller-JOB-SLOT", "config.hostname", "network.hostname");
-    addHarmless("a submission looks up the tag's digest, and workers cache images",
-        "config.force_pull", "config.image_pull_timeout");
-    addHarmless("Tiller runs no Docker daemon to read it", "config.labels", "config.auth_soft_fail");
+    addHarmless(
+        "a submission looks up the tag's digest, and workers cache images",
+        "config.force_pull",
+        "config.image_pull_timeout");
+    addHarmless(
+        "Tiller runs no Docker daemon to read it", "config.labels", "config.auth_soft_fail");
     addHarmless("a task has no terminal or input", "config.tty", "config.interactive");
     addHarmless("the program is PID 1", "config.init");
     addHarmless("the root file system is a writable copy", "config.readonly_rootfs");
     addHarmless("the task has the worker's limits", "config.ulimit");
     addHarmless(
         "Tiller's discovery lists each healthy task's address and ports",
-        "service.provider", "service.address_mode", "service.task", "service.meta",
-        "service.enable_tag_override", "service.on_update", "service.canary_tags",
-        "service.canary_meta", "service.cluster", "service.kind", "check.address_mode",
-        "check.initial_status", "check.on_update", "check.task", "check.success_before_passing",
-        "check.failures_before_warning", "check_restart.ignore_warnings");
+        "service.provider",
+        "service.address_mode",
+        "service.task",
+        "service.meta",
+        "service.enable_tag_override",
+        "service.on_update",
+        "service.canary_tags",
+        "service.canary_meta",
+        "service.cluster",
+        "service.kind",
+        "check.address_mode",
+        "check.initial_status",
+        "check.on_update",
+        "check.task",
+        "check.success_before_passing",
+        "check.failures_before_warning",
+        "check_restart.ignore_warnings");
     addHarmless(
         "a rollout waits for health, up to update.progress_deadline",
-        "update.stagger", "update.healthy_deadline", "update.health_check");
+        "update.stagger",
+        "update.healthy_deadline",
+        "update.health_check");
     addHarmless(
         "a drain uses the job's health check and update.min_healthy",
-        "migrate.health_check", "migrate.min_healthy_time", "migrate.healthy_deadline");
+        "migrate.health_check",
+        "migrate.min_healthy_time",
+        "migrate.healthy_deadline");
     addHarmless(
         "failures count consecutively, and the delay doubles up to restart.max_delay",
-        "restart.interval", "restart.render_templates", "reschedule.interval", "reschedule.delay",
+        "restart.interval",
+        "restart.render_templates",
+        "reschedule.interval",
+        "reschedule.delay",
         "reschedule.delay_function");
     addHarmless(
         "the servers render templates, and space their updates",
-        "template.splay", "template.wait", "template.error_on_missing_key", "template.err_missing_key",
+        "template.splay",
+        "template.wait",
+        "template.error_on_missing_key",
+        "template.err_missing_key",
         "template.vault_grace");
     addHarmless("the task's user owns its files", "template.uid", "template.gid", "artifact.chown");
     addHarmless("a spread is even, and there is one", "spread.weight");
-    addAdvice("store the values with `tiller secret put`", "job.vault", "group.vault", "task.vault");
+    addAdvice(
+        "store the values with `tiller secret put`", "job.vault", "group.vault", "task.vault");
     addAdvice("Tiller has no service mesh", "service.connect");
     addAdvice("containers are unprivileged; see cap_add", "config.privileged");
     addAdvice("pass the data as a parameter", "task.dispatch_payload");
-    addAdvice("containers use the worker's resolver", "network.dns", "config.dns_servers",
-        "config.dns_search_domains", "config.dns_options", "config.extra_hosts");
+    addAdvice(
+        "containers use the worker's resolver",
+        "network.dns",
+        "config.dns_servers",
+        "config.dns_search_domains",
+        "config.dns_options",
+        "config.extra_hosts");
   }
 
   private UnreadConstructs() {}

@@ -1,6 +1,5 @@
 package dev.tiller.cli.support;
 
-import java.nio.file.Files;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -14,6 +13,7 @@ import dev.tiller.client.model.Page;
 import dev.tiller.core.model.Namespaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +42,8 @@ public final class ClientOptions {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      description = "A file that holds the API token. Default: TILLER_TOKEN, or that of `tiller login`.")
+      description =
+          "A file that holds the API token. Default: TILLER_TOKEN, or that of `tiller login`.")
   @Nullable Path tokenFile;
 
   @Option(

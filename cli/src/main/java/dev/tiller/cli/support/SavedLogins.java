@@ -15,7 +15,12 @@ public final class SavedLogins {
   /** Each set of servers has its own file, so that no other cluster is sent the token. */
   public static Path getTokenFile(String addresses) {
     String servers =
-        Splitter.on(',').trimResults().omitEmptyStrings().splitToStream(addresses).sorted().collect(Collectors.joining(","));
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToStream(addresses)
+            .sorted()
+            .collect(Collectors.joining(","));
     String directory = Strings.nullToEmpty(System.getenv("XDG_CONFIG_HOME"));
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     return (directory.isEmpty() ? Path.of(home, ".config") : Path.of(directory))

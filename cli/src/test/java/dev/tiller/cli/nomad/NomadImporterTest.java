@@ -50,7 +50,9 @@ class NomadImporterTest {
   }
 
   private static List<JobSpec> parseSpecs(Conversion conversion) {
-    return readJobs(conversion).stream().map(job -> JobSpecParser.parseJob(job.name(), job)).toList();
+    return readJobs(conversion).stream()
+        .map(job -> JobSpecParser.parseJob(job.name(), job))
+        .toList();
   }
 
   private static List<String> listUnsupported(Conversion conversion) {
@@ -91,7 +93,9 @@ class NomadImporterTest {
   }
 
   private static String renderTemplate(String template, String jobName, List<?> tasks) {
-    return Mustache.compiler().compile(template).execute(Map.of("services", Map.of(jobName, tasks)));
+    return Mustache.compiler()
+        .compile(template)
+        .execute(Map.of("services", Map.of(jobName, tasks)));
   }
 
   @ParameterizedTest
@@ -106,14 +110,17 @@ class NomadImporterTest {
           {{/* c */}}{{ `{{x}}` }}{{ range service `db` }}{{ .Port }}{{ end }} ~ {{x}}12
           """)
   void templateRendersAsGoWould(String source, String expected) {
-    Conversion conversion = convertTask("template { destination = \"local/f\" data = \"%s\" }".formatted(source));
+    Conversion conversion =
+        convertTask("template { destination = \"local/f\" data = \"%s\" }".formatted(source));
     var tasks =
         List.of(
             Map.of("address", "a", "ports", Map.of("http", 1)),
             Map.of("address", "b", "ports", Map.of("http", 2)));
 
     assertThat(listUnsupported(conversion)).isEmpty();
-    assertThat(renderTemplate(readJobs(conversion).getFirst().files().getFirst().template(), "db", tasks))
+    assertThat(
+            renderTemplate(
+                readJobs(conversion).getFirst().files().getFirst().template(), "db", tasks))
         .isEqualTo(expected.replace('|', '\n'));
   }
 
@@ -131,7 +138,11 @@ class NomadImporterTest {
           template { destination = "local/f" data = "{{ timestamp }}" } ~ {{ timestamp }}
           """)
   void constructWithoutAnEquivalentIsNamedWithItsLine(String body, String expected) {
-    assertThat(listUnsupported(convertTask(body))).singleElement().asString().startsWith("2: ").contains(expected);
+    assertThat(listUnsupported(convertTask(body)))
+        .singleElement()
+        .asString()
+        .startsWith("2: ")
+        .contains(expected);
   }
 
   @ParameterizedTest
@@ -150,7 +161,8 @@ class NomadImporterTest {
   void invalidFileIsRefusedWithItsLine(String body, String expected) {
     assertThatThrownBy(() -> convertTask(body))
         .hasMessageContaining(expected)
-        .isInstanceOfSatisfying(SourceException.class, error -> assertThat(error.getLine()).isEqualTo(2));
+        .isInstanceOfSatisfying(
+            SourceException.class, error -> assertThat(error.getLine()).isEqualTo(2));
   }
 
   @Test
@@ -171,7 +183,8 @@ class NomadImporterTest {
             """
             env { "A.B" = "1", C = "2" }
             config { port_map { db = 6379 } }
-            resources { network { mbits = 10 port "db" {} } }""");
+            resources { network { mbits = 10 port "db" {} } }\
+            """);
 
     JobDefinition job = readJobs(conversion).getFirst();
     assertThat(job.env()).isEqualTo(Map.of("A.B", "1", "C", "2"));

@@ -2,7 +2,9 @@ package dev.tiller.client.model;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 
-/** How far a server has rotated to a new CA. No server begins a stage until all have the one before. */
+/**
+ * How far a server has rotated to a new CA. No server begins a stage until all have the one before.
+ */
 public enum CaStage {
   /** It accepts the certificates of both CAs. */
   TRUST,

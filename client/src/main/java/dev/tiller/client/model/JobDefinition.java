@@ -244,7 +244,10 @@ public record JobDefinition(
     }
   }
 
-  /** A JWT for {@code audience} that says which task has it. It is renewed after half of {@code ttl}. */
+  /**
+   * A JWT for {@code audience} that says which task has it. It is renewed after half of {@code
+   * ttl}.
+   */
   public record Identity(@Nullable String audience, @Nullable String ttl) {}
 
   /** How the worker tests a task. {@code port} names one of {@link Resources#ports}. */

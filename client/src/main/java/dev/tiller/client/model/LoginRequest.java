@@ -22,10 +22,12 @@ public record LoginRequest(
   }
 
   public LoginRequest withCode(String newCode) {
-    return new LoginRequest(provider, role, jwt, deviceCode, newCode, codeVerifier, nonce, redirectUri);
+    return new LoginRequest(
+        provider, role, jwt, deviceCode, newCode, codeVerifier, nonce, redirectUri);
   }
 
   public LoginRequest withRole(@Nullable TokenRole newRole) {
-    return new LoginRequest(provider, newRole, jwt, deviceCode, code, codeVerifier, nonce, redirectUri);
+    return new LoginRequest(
+        provider, newRole, jwt, deviceCode, code, codeVerifier, nonce, redirectUri);
   }
 }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param exclusive the server also deletes its other keys; refused while anything needs one
  */
-public record SecretsKeyStep(@Nullable Integer serverId, @Nullable String key, @Nullable Boolean exclusive) {
+public record SecretsKeyStep(
+    @Nullable Integer serverId, @Nullable String key, @Nullable Boolean exclusive) {
   @Override
   public String toString() {
     return "SecretsKeyStep[serverId=%s, exclusive=%s]".formatted(serverId, exclusive);

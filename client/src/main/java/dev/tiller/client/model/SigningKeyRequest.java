@@ -11,4 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param revoke the key signs at once, and the JWTs of earlier keys become invalid
  */
 public record SigningKeyRequest(
-    @Nullable String issuer, @Nullable String algorithm, @Nullable String delay, @Nullable Boolean revoke) {}
+    @Nullable String issuer,
+    @Nullable String algorithm,
+    @Nullable String delay,
+    @Nullable Boolean revoke) {}

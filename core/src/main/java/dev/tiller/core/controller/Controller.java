@@ -1,18 +1,18 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.controller.commands.SigningKeyCommands;
-import dev.tiller.core.controller.commands.IdentityProviders;
 import com.google.common.primitives.Ints;
 import dev.tiller.core.controller.commands.Admission;
 import dev.tiller.core.controller.commands.CommandConditions;
 import dev.tiller.core.controller.commands.CommandRecords;
 import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.controller.commands.DownloadReports;
+import dev.tiller.core.controller.commands.IdentityProviders;
 import dev.tiller.core.controller.commands.JobCommands;
 import dev.tiller.core.controller.commands.KeyRetention;
 import dev.tiller.core.controller.commands.MembershipRequests;
 import dev.tiller.core.controller.commands.NamespaceCommands;
 import dev.tiller.core.controller.commands.SecretCommands;
+import dev.tiller.core.controller.commands.SigningKeyCommands;
 import dev.tiller.core.controller.commands.TaskReports;
 import dev.tiller.core.controller.commands.TokenCommands;
 import dev.tiller.core.controller.commands.TokenSweep;
@@ -286,8 +286,10 @@ public final class Controller {
           IdentityProviders.putProvider(proposed, command.getPutIdentityProvider());
       case DELETE_IDENTITY_PROVIDER ->
           IdentityProviders.deleteProvider(proposed, command.getDeleteIdentityProvider());
-      case ROTATE_SIGNING_KEY -> SigningKeyCommands.rotateKey(proposed, command.getRotateSigningKey());
-      case REENCRYPT_SECRETS -> SecretCommands.reencryptSecrets(proposed, command.getReencryptSecrets());
+      case ROTATE_SIGNING_KEY ->
+          SigningKeyCommands.rotateKey(proposed, command.getRotateSigningKey());
+      case REENCRYPT_SECRETS ->
+          SecretCommands.reencryptSecrets(proposed, command.getReencryptSecrets());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(proposed, command.getRevokeToken());
       case RECORD_INCIDENT -> {
         proposed.recordIncident(command.getRecordIncident());

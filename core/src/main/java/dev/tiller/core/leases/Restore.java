@@ -40,8 +40,16 @@ public final class Restore {
             .setRepair(true)
             .addAllPutTokens(tokens)
             .setClusterInfo(
-                info.clearMembers().addAllMembers(members).clearEpoch().clearNamespaceRemovals().clearIdentityProviders().clearIdentityIssuer().clearSigningKeys().clearSecretsKeyId());
-    // A token that was revoked after the backup must not come back, and neither must a rule or a key.
+                info.clearMembers()
+                    .addAllMembers(members)
+                    .clearEpoch()
+                    .clearNamespaceRemovals()
+                    .clearIdentityProviders()
+                    .clearIdentityIssuer()
+                    .clearSigningKeys()
+                    .clearSecretsKeyId());
+    // A token that was revoked after the backup must not come back, and neither must a rule or a
+    // key.
     for (Token old : state.getStoredTokens()) {
       if (tokens.stream().noneMatch(token -> token.getHash().equals(old.getHash()))) {
         transaction.addDeletedTokenHashes(old.getHash());

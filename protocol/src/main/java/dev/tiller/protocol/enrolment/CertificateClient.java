@@ -68,8 +68,10 @@ public final class CertificateClient {
     if (previousKey != null) {
       enrolment.setPreviousPublicKey(ByteString.copyFrom(previousKey.getEncoded()));
     }
-    Issued issued = requestCertificate(trustManager, CertificateRequest.newBuilder().setEnrolment(enrolment));
-    return new Credentials(trustManager.getCaCertificate(), issued.certificate, keys.getPrivate(), issued.trustedCas);
+    Issued issued =
+        requestCertificate(trustManager, CertificateRequest.newBuilder().setEnrolment(enrolment));
+    return new Credentials(
+        trustManager.getCaCertificate(), issued.certificate, keys.getPrivate(), issued.trustedCas);
   }
 
   public Credentials renewCertificate(Credentials credentials)
@@ -77,13 +79,19 @@ public final class CertificateClient {
     ByteString current = ByteString.copyFrom(Pem.encodeDer(credentials.certificate()));
     Issued issued =
         requestCertificate(
-            new PinnedTrustManager(credentials), CertificateRequest.newBuilder().setCurrentCertificate(current));
-    return new Credentials(credentials.caCertificate(), issued.certificate, credentials.privateKey(), issued.trustedCas);
+            new PinnedTrustManager(credentials),
+            CertificateRequest.newBuilder().setCurrentCertificate(current));
+    return new Credentials(
+        credentials.caCertificate(),
+        issued.certificate,
+        credentials.privateKey(),
+        issued.trustedCas);
   }
 
   private record Issued(X509Certificate certificate, List<X509Certificate> trustedCas) {}
 
-  private Issued requestCertificate(PinnedTrustManager trustManager, CertificateRequest.Builder builder)
+  private Issued requestCertificate(
+      PinnedTrustManager trustManager, CertificateRequest.Builder builder)
       throws IOException, InterruptedException {
     CertificateRequest request = builder.setAcceptsOtherCa(true).build();
     var tls = new TlsContext(trustManager);

@@ -1,13 +1,7 @@
 package dev.tiller.protocol.enrolment;
 
-import java.security.cert.X509Certificate;
-import com.google.common.collect.Streams;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.List;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.FileSync;
 import dev.tiller.protocol.tls.Identity;
@@ -20,8 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,8 @@ public final class WorkerCredentials implements AutoCloseable {
   private final @Nullable JoinToken token;
   private final TlsContext tlsContext;
   private final Thread renewalThread;
-  private final BlockingQueue<Runnable> renewalListeners = new LinkedBlockingQueue<>(MAX_LISTENER_COUNT);
+  private final BlockingQueue<Runnable> renewalListeners =
+      new LinkedBlockingQueue<>(MAX_LISTENER_COUNT);
   private Credentials credentials;
   private volatile String storedTrust;
 
@@ -94,7 +95,8 @@ public final class WorkerCredentials implements AutoCloseable {
               .formatted(directory, credentials.getIdentity(), identity));
     }
     if (token != null
-        && !(listKnownCas(directory, credentials).anyMatch(token::matchesCa) && credentials.isIssuedByCa())) {
+        && !(listKnownCas(directory, credentials).anyMatch(token::matchesCa)
+            && credentials.isIssuedByCa())) {
       // A restored cluster has a new CA, and still refuses a revoked key.
       KeyPair keys = getKeys(credentials);
       try {
@@ -130,7 +132,8 @@ public final class WorkerCredentials implements AutoCloseable {
   }
 
   /** A join token from before a rotation is still of this cluster, although it enrols nobody. */
-  private static Stream<X509Certificate> listKnownCas(Path directory, Credentials credentials) throws IOException {
+  private static Stream<X509Certificate> listKnownCas(Path directory, Credentials credentials)
+      throws IOException {
     Path file = directory.resolve(KNOWN_CAS_FILE);
     return Streams.concat(
             Stream.of(credentials.caCertificate()),
@@ -150,7 +153,9 @@ public final class WorkerCredentials implements AutoCloseable {
       if (token != null) {
         replaceCredentials(() -> renewOrEnrol(token));
       }
-      for (Runnable listener = null; ; listener = renewalListeners.poll(CHECK_INTERVAL.toSeconds(), TimeUnit.SECONDS)) {
+      for (Runnable listener = null;
+          ;
+          listener = renewalListeners.poll(CHECK_INTERVAL.toSeconds(), TimeUnit.SECONDS)) {
         Instant now = Instant.now();
         // A clock that is behind the issue time cannot tell the certificate's age.
         if (listener != null

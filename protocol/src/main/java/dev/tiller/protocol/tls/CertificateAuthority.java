@@ -1,6 +1,7 @@
 package dev.tiller.protocol.tls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -44,9 +45,11 @@ public final class CertificateAuthority {
   }
 
   /** Parses two PEM blocks, and checks that they belong together. */
-  public static CertificateAuthority parse(String certificate, String privateKey) throws GeneralSecurityException {
+  public static CertificateAuthority parse(String certificate, String privateKey)
+      throws GeneralSecurityException {
     var authority =
-        new CertificateAuthority(Pem.parseCertificate(certificate.getBytes(UTF_8)), Pem.parsePrivateKey(privateKey));
+        new CertificateAuthority(
+            Pem.parseCertificate(certificate.getBytes(UTF_8)), Pem.parsePrivateKey(privateKey));
     if (!authority.issueCredentials(new Identity.Server(1), List.of()).isIssuedByCa()) {
       throw new GeneralSecurityException("the key is not that of the certificate");
     }

@@ -1,7 +1,5 @@
 package dev.tiller.protocol.tls;
 
-import javax.security.auth.x500.X500Principal;
-import java.util.List;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,12 +9,14 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * What one server or worker needs to authenticate itself and its peers.
  *
- * @param caCertificate for a server, the issuer of its certificate; for a worker, the CA under which
- *     it enrolled, which identifies its cluster even after a rotation
+ * @param caCertificate for a server, the issuer of its certificate; for a worker, the CA under
+ *     which it enrolled, which identifies its cluster even after a rotation
  * @param trustedCas oldest first; two during a rotation
  */
 public record Credentials(
@@ -31,7 +31,8 @@ public record Credentials(
   /** Exists once a worker has followed a rotation of its CA. */
   private static final String TRUSTED_CAS_FILE = "trusted-cas.pem";
 
-  public Credentials(X509Certificate caCertificate, X509Certificate certificate, PrivateKey privateKey) {
+  public Credentials(
+      X509Certificate caCertificate, X509Certificate certificate, PrivateKey privateKey) {
     this(caCertificate, certificate, privateKey, List.of(caCertificate));
   }
 

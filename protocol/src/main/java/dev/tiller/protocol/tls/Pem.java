@@ -1,12 +1,10 @@
 package dev.tiller.protocol.tls;
 
-import java.util.stream.Collectors;
-import java.io.InputStream;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,6 +17,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /** Reads and writes PEM files that hold certificates or one key. */
 public final class Pem {
@@ -42,8 +42,10 @@ public final class Pem {
     }
   }
 
-  public static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
-    PrivateFiles.writeString(file, certificates.stream().map(Pem::formatCertificate).collect(Collectors.joining()));
+  public static void writeCertificates(Path file, List<X509Certificate> certificates)
+      throws IOException {
+    PrivateFiles.writeString(
+        file, certificates.stream().map(Pem::formatCertificate).collect(Collectors.joining()));
   }
 
   /** Parses a certificate in PEM or DER form. */
@@ -70,7 +72,8 @@ public final class Pem {
   }
 
   public static PrivateKey parsePrivateKey(String text) throws GeneralSecurityException {
-    return KeyFactory.getInstance(Keys.ALGORITHM).generatePrivate(new PKCS8EncodedKeySpec(decodeBlock(text)));
+    return KeyFactory.getInstance(Keys.ALGORITHM)
+        .generatePrivate(new PKCS8EncodedKeySpec(decodeBlock(text)));
   }
 
   public static PublicKey readPublicKey(Path file) throws IOException {
@@ -102,8 +105,7 @@ public final class Pem {
   }
 
   private static byte[] decodeBlock(String text) {
-    return Base64.getMimeDecoder()
-        .decode(text.replaceAll("-----[A-Z ]+-----", ""));
+    return Base64.getMimeDecoder().decode(text.replaceAll("-----[A-Z ]+-----", ""));
   }
 
   private static String formatBlock(String label, byte[] der) {

@@ -1,10 +1,10 @@
 package dev.tiller.server.admin;
 
-import dev.tiller.server.secrets.SecretsKey;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.log.storage.LocalDisk;
+import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

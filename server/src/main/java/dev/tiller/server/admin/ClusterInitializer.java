@@ -1,6 +1,5 @@
 package dev.tiller.server.admin;
 
-import dev.tiller.server.config.Authorities;
 import com.google.common.collect.Iterables;
 import dev.tiller.client.TokenSecrets;
 import dev.tiller.core.leases.Restore;
@@ -20,6 +19,7 @@ import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.raft.StoredState;
 import dev.tiller.raft.model.Membership;
+import dev.tiller.server.config.Authorities;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerConfigFile;
 import dev.tiller.server.config.ServerCredentials;
@@ -139,8 +139,10 @@ public final class ClusterInitializer {
                 Stream.of(server))
             .toList();
     ServerConfig.validateMembers(members);
-    if (Authorities.isRotating(caDirectory) || Files.exists(new ClusterFiles(caDirectory).getNextSecretsKeyFile())) {
-      throw new IOException("a key of %s is being rotated; finish that first".formatted(caDirectory));
+    if (Authorities.isRotating(caDirectory)
+        || Files.exists(new ClusterFiles(caDirectory).getNextSecretsKeyFile())) {
+      throw new IOException(
+          "a key of %s is being rotated; finish that first".formatted(caDirectory));
     }
     requireEmptyDirectory(serverDirectory);
     ServerConfig config =

@@ -1,12 +1,12 @@
 package dev.tiller.server.config;
 
+import com.google.common.base.Enums;
+import com.google.common.io.MoreFiles;
 import dev.tiller.client.model.CaStage;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.FileSync;
 import dev.tiller.protocol.tls.PrivateFiles;
-import com.google.common.base.Enums;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The CAs of one TLS directory. Outside a rotation, {@code next} is {@code current} and the stage is
- * {@code FINISH}.
+ * The CAs of one TLS directory. Outside a rotation, {@code next} is {@code current} and the stage
+ * is {@code FINISH}.
  */
 public record Authorities(CertificateAuthority current, CertificateAuthority next, CaStage stage) {
   private static final String NEXT_DIRECTORY = "next-ca";
@@ -40,11 +40,16 @@ public record Authorities(CertificateAuthority current, CertificateAuthority nex
             .orElseThrow(() -> new IOException(stageFile + " names no stage"));
     CertificateAuthority next = CertificateAuthority.readFrom(directory.resolve(NEXT_DIRECTORY));
     // A crash in the last stage may have replaced only one of the current CA's files.
-    return new Authorities(stage == CaStage.FINISH ? next : CertificateAuthority.readFrom(directory), next, stage);
+    return new Authorities(
+        stage == CaStage.FINISH ? next : CertificateAuthority.readFrom(directory), next, stage);
   }
 
-  /** Records the move to {@code newStage} durably. At FINISH, {@link #replaceCurrentFiles} must follow. */
-  public Authorities writeStage(Path directory, CertificateAuthority target, CaStage newStage) throws IOException {
+  /**
+   * Records the move to {@code newStage} durably. At FINISH, {@link #replaceCurrentFiles} must
+   * follow.
+   */
+  public Authorities writeStage(Path directory, CertificateAuthority target, CaStage newStage)
+      throws IOException {
     if (!isNext(target)) {
       Files.deleteIfExists(directory.resolve(STAGE_FILE));
       target.writeTo(directory.resolve(NEXT_DIRECTORY));
@@ -88,8 +93,12 @@ public record Authorities(CertificateAuthority current, CertificateAuthority nex
     return hasReached(CaStage.ISSUE) ? listTrusted() : List.of(current.getCertificate());
   }
 
-  /** Returns the {@link Credentials#describeTrust} of a worker that has just renewed its certificate. */
+  /**
+   * Returns the {@link Credentials#describeTrust} of a worker that has just renewed its
+   * certificate.
+   */
   public String describeWorkerTrust() {
-    return Credentials.describeTrust(listTrustedByWorkers(), getWorkerIssuer().getCertificate().getSubjectX500Principal());
+    return Credentials.describeTrust(
+        listTrustedByWorkers(), getWorkerIssuer().getCertificate().getSubjectX500Principal());
   }
 }

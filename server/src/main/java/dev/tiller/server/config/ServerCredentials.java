@@ -1,8 +1,8 @@
 package dev.tiller.server.config;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import dev.tiller.client.model.CaStage;
-import java.util.function.Consumer;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,10 +59,12 @@ public final class ServerCredentials {
     X509Certificate certificate = credentials.certificate();
     if (!CertificateAuthority.isSignedBy(certificate, caCertificate)) {
       certificate = issueCertificate(Instant.now());
-      Pem.writeCertificate(config.tlsDirectory().resolve(Credentials.CERTIFICATE_FILE), certificate);
+      Pem.writeCertificate(
+          config.tlsDirectory().resolve(Credentials.CERTIFICATE_FILE), certificate);
     }
     authorities.replaceCurrentFiles(config.tlsDirectory());
-    return new Credentials(caCertificate, certificate, credentials.privateKey(), authorities.listTrusted());
+    return new Credentials(
+        caCertificate, certificate, credentials.privateKey(), authorities.listTrusted());
   }
 
   private X509Certificate issueCertificate(Instant now) {
@@ -79,7 +82,8 @@ public final class ServerCredentials {
    *
    * @throws IllegalStateException if workers may depend on another new CA, or a stage is skipped
    */
-  public synchronized void advanceRotation(CertificateAuthority target, CaStage stage) throws IOException {
+  public synchronized void advanceRotation(CertificateAuthority target, CaStage stage)
+      throws IOException {
     if (!authorities.isNext(target)) {
       checkState(
           authorities.stage() == CaStage.TRUST || authorities.stage() == CaStage.FINISH,

@@ -1,8 +1,5 @@
 package dev.tiller.server.http;
 
-import dev.tiller.server.http.endpoints.IdentityEndpoints;
-import dev.tiller.server.http.endpoints.LoginEndpoints;
-import dev.tiller.server.http.endpoints.ProviderEndpoints;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tiller.protocol.registry.RegistryCredentials;
@@ -15,11 +12,14 @@ import dev.tiller.server.http.endpoints.DiscoveryEndpoints;
 import dev.tiller.server.http.endpoints.EventEndpoints;
 import dev.tiller.server.http.endpoints.ExecEndpoints;
 import dev.tiller.server.http.endpoints.ExportEndpoints;
+import dev.tiller.server.http.endpoints.IdentityEndpoints;
 import dev.tiller.server.http.endpoints.ImageResolver;
 import dev.tiller.server.http.endpoints.JobReadEndpoints;
 import dev.tiller.server.http.endpoints.JobWriteEndpoints;
+import dev.tiller.server.http.endpoints.LoginEndpoints;
 import dev.tiller.server.http.endpoints.MonitoringEndpoints;
 import dev.tiller.server.http.endpoints.NamespaceEndpoints;
+import dev.tiller.server.http.endpoints.ProviderEndpoints;
 import dev.tiller.server.http.endpoints.ReleaseEndpoints;
 import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;

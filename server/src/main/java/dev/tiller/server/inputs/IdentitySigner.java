@@ -67,12 +67,14 @@ final class IdentitySigner {
     return environment.isLeased(state, task);
   }
 
-  TaskIdentity signTokens(ClusterState state, AssignedSlot assigned, Task task, TaskTemplate template) {
+  TaskIdentity signTokens(
+      ClusterState state, AssignedSlot assigned, Task task, TaskTemplate template) {
     long nowMillis = readWallMillis();
     String origin = getOrigin(state);
     SigningKey key = SigningKeys.findSigningKey(state.getClusterInfo(), nowMillis);
     if (key == null) {
-      String error = "the cluster has no signing key; an admin creates one with `tiller cluster rotate-signing-key`";
+      String error =
+          "the cluster has no signing key; an admin creates one with `tiller cluster rotate-signing-key`";
       return new TaskIdentity(Map.of(), error, origin, Long.MAX_VALUE);
     }
     JWTClaimsSet.Builder claims = createClaims(state, assigned, task, nowMillis);
@@ -83,7 +85,9 @@ final class IdentitySigner {
       for (InlineFile file : template.getFilesList()) {
         if (file.hasIdentity()) {
           int ttlMillis = file.getIdentity().getTtlMs();
-          claims.audience(file.getIdentity().getAudience()).expirationTime(toDate(nowMillis + ttlMillis));
+          claims
+              .audience(file.getIdentity().getAudience())
+              .expirationTime(toDate(nowMillis + ttlMillis));
           var jwt = new SignedJWT(opened.header, claims.build());
           jwt.sign(opened.signer);
           tokensByPath.put(file.getPath(), jwt.serialize());
@@ -98,7 +102,8 @@ final class IdentitySigner {
   }
 
   /** A child has the name of its template, so that one rule of a verifier covers every launch. */
-  private static JWTClaimsSet.Builder createClaims(ClusterState state, AssignedSlot assigned, Task task, long nowMillis) {
+  private static JWTClaimsSet.Builder createClaims(
+      ClusterState state, AssignedSlot assigned, Task task, long nowMillis) {
     String namespace = Namespaces.getNamespace(assigned.jobName());
     String localName = Namespaces.getLocalName(assigned.jobName());
     String jobName = Objects.requireNonNullElse(JobSpecs.findTemplateName(localName), localName);

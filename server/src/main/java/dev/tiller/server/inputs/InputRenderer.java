@@ -68,7 +68,12 @@ final class InputRenderer {
 
   /** Returns null only if {@code small}, and the inputs take more bytes or work than small ones. */
   @Nullable Rendering renderInputs(
-      ClusterState state, String namespace, TaskTemplate task, TaskIdentity identity, boolean small, long nowNanos) {
+      ClusterState state,
+      String namespace,
+      TaskTemplate task,
+      TaskIdentity identity,
+      boolean small,
+      long nowNanos) {
     List<InlineFile> files = task.getFilesList().stream().filter(InlineFile::getTemplate).toList();
     if (small && files.stream().mapToInt(InlineFile::getSerializedSize).sum() > SMALL_BYTES) {
       return null;

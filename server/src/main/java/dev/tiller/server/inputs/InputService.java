@@ -54,7 +54,11 @@ public final class InputService {
     this.leases = new NodeLeases(node);
     this.subscriptions =
         new InputSubscriptions(
-            this::executeAndSend, node.getShares(), keyFile, leases, node.getShares().clock().getAsLong());
+            this::executeAndSend,
+            node.getShares(),
+            keyFile,
+            leases,
+            node.getShares().clock().getAsLong());
     this.downloads = new DownloadSync(executor, node, keyFile);
     this.downloadTask = new CoalescedTask(executor, downloads::synchronizeWorkers);
     this.requestTask = new CoalescedTask(executor, this::answerRequests);

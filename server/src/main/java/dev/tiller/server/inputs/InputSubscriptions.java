@@ -132,7 +132,11 @@ final class InputSubscriptions {
 
   /** After each task that it gives to {@code executor}, {@link #sendInputs} may have work. */
   InputSubscriptions(
-      Executor executor, ShareContext shares, SecretsKeyFile keyFile, IdentitySigner.Environment environment, long nowNanos) {
+      Executor executor,
+      ShareContext shares,
+      SecretsKeyFile keyFile,
+      IdentitySigner.Environment environment,
+      long nowNanos) {
     this.secrets = new SecretCache(keyFile);
     this.renderer = new InputRenderer(secrets, services, exports);
     this.signer = new IdentitySigner(secrets, environment);
@@ -158,8 +162,7 @@ final class InputSubscriptions {
       }
       Group group =
           groups.computeIfAbsent(
-              getRevision(assigned.jobName(), task),
-              revision -> new Group(revision, nowNanos));
+              getRevision(assigned.jobName(), task), revision -> new Group(revision, nowNanos));
       Subscription subscription =
           group.subscriptions.computeIfAbsent(connection, _ -> new Subscription(group, connection));
       subscription.taskIds.add(taskId);
@@ -224,7 +227,8 @@ final class InputSubscriptions {
 
   private static boolean needsSignature(Group group, String origin, long wallMillis) {
     return group.revision.taskId() != 0
-        && (wallMillis >= group.identity.renewAtMillis() || !origin.equals(group.identity.origin()));
+        && (wallMillis >= group.identity.renewAtMillis()
+            || !origin.equals(group.identity.origin()));
   }
 
   /** Without a lease a task keeps the JWTs that it has, and the timer queues it again. */
@@ -233,9 +237,12 @@ final class InputSubscriptions {
     AssignedSlot assigned = findSlot(subscription.connection, group.revision.taskId());
     Task task = assigned == null ? null : Slots.findTask(assigned.slot(), group.revision.taskId());
     if (assigned != null && task != null && signer.isLeased(state, task)) {
-      group.identity = signer.signTokens(state, assigned, task, state.unpackTemplate(version.getSpec().getTask()));
+      group.identity =
+          signer.signTokens(
+              state, assigned, task, state.unpackTemplate(version.getSpec().getTask()));
       renderings.invalidate(group);
-      largeQueue.chargeBytes(group.namespace, BYTES_PER_SIGNATURE * group.identity.tokensByPath().size());
+      largeQueue.chargeBytes(
+          group.namespace, BYTES_PER_SIGNATURE * group.identity.tokensByPath().size());
     }
   }
 
@@ -343,7 +350,9 @@ final class InputSubscriptions {
 
   private void queueSubscription(Subscription subscription) {
     // Signatures go with the large inputs, so that the small ones of other jobs wait for none.
-    boolean large = subscription.group.byteCount > InputRenderer.SMALL_BYTES || subscription.group.revision.taskId() != 0;
+    boolean large =
+        subscription.group.byteCount > InputRenderer.SMALL_BYTES
+            || subscription.group.revision.taskId() != 0;
     queueSubscription(large ? largeQueue : smallQueue, subscription);
   }
 

@@ -98,8 +98,7 @@ final class StaleTasks {
     return !Slots.isStopping(newestTask)
         && newestTask.getRevision() == job.getCurrentVersion().getRevision()
         && job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
-        && !hasRevertedRestart(
-            job, subscriptions.getChangeVersion(job.name(), newestTask));
+        && !hasRevertedRestart(job, subscriptions.getChangeVersion(job.name(), newestTask));
   }
 
   /**

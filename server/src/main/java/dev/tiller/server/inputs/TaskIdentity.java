@@ -9,6 +9,7 @@ import java.util.Map;
  * @param origin identifies the issuer and the key
  * @param renewAtMillis when to sign them again, on the wall clock
  */
-record TaskIdentity(Map<String, String> tokensByPath, String error, String origin, long renewAtMillis) {
+record TaskIdentity(
+    Map<String, String> tokensByPath, String error, String origin, long renewAtMillis) {
   static final TaskIdentity NONE = new TaskIdentity(Map.of(), "", "", 0);
 }

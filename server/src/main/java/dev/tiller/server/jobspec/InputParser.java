@@ -1,14 +1,14 @@
 package dev.tiller.server.jobspec;
 
-import com.google.common.base.Strings;
-import dev.tiller.core.model.IdentityRequest;
-import dev.tiller.core.model.SigningKeys;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 
+import com.google.common.base.Strings;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.core.model.IdentityRequest;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.SecretVariable;
+import dev.tiller.core.model.SigningKeys;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.server.templates.FileTemplate;
@@ -95,16 +95,27 @@ final class InputParser {
     String conflict = "cannot be combined with identity";
     Fields.requireAbsent(field + ".content", file.content(), conflict);
     Fields.requireAbsent(field + ".template", file.template(), conflict);
-    Fields.requireAbsent(field + ".env", Boolean.TRUE.equals(file.env()) ? file.env() : null, conflict);
-    String action = parseAction(field + ".on_change", Objects.requireNonNullElse(file.onChange(), "none"));
+    Fields.requireAbsent(
+        field + ".env", Boolean.TRUE.equals(file.env()) ? file.env() : null, conflict);
+    String action =
+        parseAction(field + ".on_change", Objects.requireNonNullElse(file.onChange(), "none"));
     if (action.equals(FileTemplate.RESTART_ACTION)) {
-      throw new InvalidFieldException(field + ".on_change", "must be a signal or none for an identity");
+      throw new InvalidFieldException(
+          field + ".on_change", "must be a signal or none for an identity");
     }
     String audienceField = field + ".identity.audience";
-    String audience = Fields.parseText(audienceField, Fields.requirePresent(audienceField, Strings.emptyToNull(identity.audience())), 256);
+    String audience =
+        Fields.parseText(
+            audienceField,
+            Fields.requirePresent(audienceField, Strings.emptyToNull(identity.audience())),
+            256);
     long ttlMillis =
         Units.parseDuration(
-            field + ".identity.ttl", identity.ttl(), SigningKeys.MAX_TTL_MILLIS, 10 * Units.SECOND, SigningKeys.MAX_TTL_MILLIS);
+            field + ".identity.ttl",
+            identity.ttl(),
+            SigningKeys.MAX_TTL_MILLIS,
+            10 * Units.SECOND,
+            SigningKeys.MAX_TTL_MILLIS);
     return InlineFile.newBuilder()
         .setTemplate(true)
         .setOnChange(action)

@@ -150,7 +150,8 @@ public final class JobSpecFormatter {
         file.getTemplate() ? file.getOnChange() : null,
         file.getEnv() ? true : null,
         file.hasIdentity()
-            ? new JobDefinition.Identity(file.getIdentity().getAudience(), formatDuration(file.getIdentity().getTtlMs()))
+            ? new JobDefinition.Identity(
+                file.getIdentity().getAudience(), formatDuration(file.getIdentity().getTtlMs()))
             : null);
   }
 

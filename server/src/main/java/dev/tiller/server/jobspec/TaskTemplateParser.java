@@ -73,7 +73,8 @@ public final class TaskTemplateParser {
       identityCount += task.getFiles(index).hasIdentity() ? 1 : 0;
     }
     if (identityCount > MAX_IDENTITY_COUNT) {
-      throw new InvalidFieldException("files", "at most %d can have an identity".formatted(MAX_IDENTITY_COUNT));
+      throw new InvalidFieldException(
+          "files", "at most %d can have an identity".formatted(MAX_IDENTITY_COUNT));
     }
     task.setHasIdentity(identityCount > 0);
     RuntimeFields.parseFields(job, task);

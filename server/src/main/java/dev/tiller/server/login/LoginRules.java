@@ -23,7 +23,8 @@ public final class LoginRules {
       IdentityProvider provider, JsonNode claims, Token.@Nullable Role role) {
     List<Token> grants =
         provider.getRulesList().stream()
-            .filter(rule -> rule.getClaimsList().stream().allMatch(claim -> hasClaim(claims, claim)))
+            .filter(
+                rule -> rule.getClaimsList().stream().allMatch(claim -> hasClaim(claims, claim)))
             .map(IdentityProvider.Rule::getGrant)
             .filter(grant -> role == null || grant.getRole() == role)
             .sorted(Comparator.comparingInt(Token::getRoleValue).reversed())
@@ -43,7 +44,8 @@ public final class LoginRules {
             .toList();
     return first.toBuilder()
         .clearNamespaces()
-        .addAllNamespaces(namespaces.contains(Namespaces.ALL) ? List.of(Namespaces.ALL) : namespaces);
+        .addAllNamespaces(
+            namespaces.contains(Namespaces.ALL) ? List.of(Namespaces.ALL) : namespaces);
   }
 
   private static boolean hasClaim(JsonNode claims, Label expected) {
@@ -54,10 +56,14 @@ public final class LoginRules {
   }
 
   private static boolean hasValue(JsonNode node, String expected) {
-    return (node.isString() || node.isNumber() || node.isBoolean()) && node.asString().equals(expected);
+    return (node.isString() || node.isNumber() || node.isBoolean())
+        && node.asString().equals(expected);
   }
 
-  /** A name that starts with "/" is a JSON pointer. An address that is not verified counts as absent. */
+  /**
+   * A name that starts with "/" is a JSON pointer. An address that is not verified counts as
+   * absent.
+   */
   private static JsonNode getClaim(JsonNode claims, String name) {
     return name.equals("email") && hasValue(claims.path("email_verified"), "false")
         ? claims.path("email").path("")
@@ -68,6 +74,7 @@ public final class LoginRules {
   public static String getUsername(IdentityProvider provider, JsonNode claims) {
     JsonNode claim = getClaim(claims, provider.getUsernameClaim());
     String name = (claim.isString() ? claim : claims.path("sub")).asString();
-    return name.substring(0, Math.min(name.length(), MAX_USERNAME_LENGTH)).replaceAll("[^\\p{L}\\p{N}@._+:/-]", "_");
+    return name.substring(0, Math.min(name.length(), MAX_USERNAME_LENGTH))
+        .replaceAll("[^\\p{L}\\p{N}@._+:/-]", "_");
   }
 }

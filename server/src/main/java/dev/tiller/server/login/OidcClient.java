@@ -11,10 +11,10 @@ import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -75,7 +75,10 @@ public final class OidcClient {
     this.provider = provider;
     try {
       // The provider of a CI system omits fields that OpenID Connect requires, and OAuth does not.
-      var request = new HTTPRequest(HTTPRequest.Method.GET, OIDCProviderMetadata.resolveURL(new Issuer(provider.getIssuer())));
+      var request =
+          new HTTPRequest(
+              HTTPRequest.Method.GET,
+              OIDCProviderMetadata.resolveURL(new Issuer(provider.getIssuer())));
       HTTPResponse response = sendRequest(request);
       response.ensureStatusCode(HTTPResponse.SC_OK);
       metadata = AuthorizationServerMetadata.parse(response.getBodyAsJSONObject());
@@ -129,8 +132,10 @@ public final class OidcClient {
   public LoginChallenge startCodeFlow(URI redirectUri) throws IOException, LoginException {
     var verifier = new CodeVerifier();
     AuthenticationRequest request =
-        new AuthenticationRequest.Builder(ResponseType.CODE, createScope(), getClientId(), redirectUri)
-            .endpointURI(requireEndpoint("authorization_endpoint", metadata.getAuthorizationEndpointURI()))
+        new AuthenticationRequest.Builder(
+                ResponseType.CODE, createScope(), getClientId(), redirectUri)
+            .endpointURI(
+                requireEndpoint("authorization_endpoint", metadata.getAuthorizationEndpointURI()))
             .state(new State())
             .nonce(new Nonce())
             .codeChallenge(verifier, CodeChallengeMethod.S256)
@@ -141,10 +146,18 @@ public final class OidcClient {
         null,
         null,
         new LoginRequest(
-            provider.getName(), null, null, null, null, verifier.getValue(), request.getNonce().getValue(), redirectUri.toString()));
+            provider.getName(),
+            null,
+            null,
+            null,
+            null,
+            verifier.getValue(),
+            request.getNonce().getValue(),
+            redirectUri.toString()));
   }
 
-  public LoginChallenge startDeviceFlow(@Nullable String clientSecret) throws IOException, LoginException {
+  public LoginChallenge startDeviceFlow(@Nullable String clientSecret)
+      throws IOException, LoginException {
     if (metadata.getDeviceAuthorizationEndpointURI() == null) {
       throw new LoginException("the provider does not offer the device flow");
     }
@@ -152,7 +165,9 @@ public final class OidcClient {
         (clientSecret == null
                 ? new DeviceAuthorizationRequest.Builder(getClientId())
                 : new DeviceAuthorizationRequest.Builder(authenticateClient(clientSecret)))
-            .endpointURI(requireEndpoint("device_authorization_endpoint", metadata.getDeviceAuthorizationEndpointURI()))
+            .endpointURI(
+                requireEndpoint(
+                    "device_authorization_endpoint", metadata.getDeviceAuthorizationEndpointURI()))
             .scope(createScope())
             .build();
     try {
@@ -166,7 +181,15 @@ public final class OidcClient {
           null,
           device.getUserCode().getValue(),
           device.getInterval(),
-          new LoginRequest(provider.getName(), null, null, device.getDeviceCode().getValue(), null, null, null, null));
+          new LoginRequest(
+              provider.getName(),
+              null,
+              null,
+              device.getDeviceCode().getValue(),
+              null,
+              null,
+              null,
+              null));
     } catch (ParseException invalid) {
       throw new IOException("its response is invalid: " + invalid.getMessage(), invalid);
     }
@@ -178,9 +201,15 @@ public final class OidcClient {
 
   /** Returns the claims of the ID token that the provider gives for {@code code}. */
   public @Nullable JsonNode redeemCode(
-      String code, URI redirectUri, String codeVerifier, String nonce, @Nullable String clientSecret)
+      String code,
+      URI redirectUri,
+      String codeVerifier,
+      String nonce,
+      @Nullable String clientSecret)
       throws IOException, LoginException {
-    var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), redirectUri, new CodeVerifier(codeVerifier));
+    var grant =
+        new AuthorizationCodeGrant(
+            new AuthorizationCode(code), redirectUri, new CodeVerifier(codeVerifier));
     return redeemGrant(grant, new Nonce(nonce), clientSecret);
   }
 
@@ -238,10 +267,12 @@ public final class OidcClient {
   }
 
   private interface Verification {
-    JWTClaimsSet run() throws BadJOSEException, JOSEException, ParseException, java.text.ParseException;
+    JWTClaimsSet run()
+        throws BadJOSEException, JOSEException, ParseException, java.text.ParseException;
   }
 
-  private static JsonNode runVerification(Verification verification) throws IOException, LoginException {
+  private static JsonNode runVerification(Verification verification)
+      throws IOException, LoginException {
     try {
       return ApiJson.MAPPER.readTree(verification.run().toString());
     } catch (RateLimitReachedException unknownKey) {
@@ -255,6 +286,7 @@ public final class OidcClient {
 
   private static LoginException createRefusal(ErrorObject error) {
     return new LoginException(
-        "the provider refuses the login: %s (%s)".formatted(error.getDescription(), error.getCode()));
+        "the provider refuses the login: %s (%s)"
+            .formatted(error.getDescription(), error.getCode()));
   }
 }

@@ -34,7 +34,10 @@ public final class ProviderFields {
 
   public static IdentityProvider parseProvider(String name, ProviderDefinition definition) {
     if (definition.name() != null && !definition.name().equals(name)) {
-      throw new InvalidFieldException("name", "is %s in the body but %s in the URL".formatted(quoteValue(definition.name()), quoteValue(name)));
+      throw new InvalidFieldException(
+          "name",
+          "is %s in the body but %s in the URL"
+              .formatted(quoteValue(definition.name()), quoteValue(name)));
     }
     IdentityProvider.Builder provider =
         IdentityProvider.newBuilder()
@@ -51,17 +54,20 @@ public final class ProviderFields {
                     16,
                     (field, scope) -> parseText(field, scope, "")));
     if (provider.getClientId().isEmpty() && provider.getAudience().isEmpty()) {
-      throw new InvalidFieldException("client_id", "is required for people's logins; for a CI system, set audience");
+      throw new InvalidFieldException(
+          "client_id", "is required for people's logins; for a CI system, set audience");
     }
     long defaultTtlMillis = provider.getClientId().isEmpty() ? Units.HOUR : 8 * Units.HOUR;
     provider.setTokenTtlMs(
-        Units.parseDuration("token_ttl", definition.tokenTtl(), defaultTtlMillis, Units.MINUTE, 7 * Units.DAY));
+        Units.parseDuration(
+            "token_ttl", definition.tokenTtl(), defaultTtlMillis, Units.MINUTE, 7 * Units.DAY));
     for (LoginRule rule : requireNonNullElse(definition.rules(), List.<LoginRule>of())) {
       String field = appendIndex("rules", provider.getRulesCount());
       provider.addRules(parseRule(field, Fields.requirePresent(field, rule)));
     }
     if (provider.build().getSerializedSize() > MAX_PROVIDER_BYTES) {
-      throw new InvalidFieldException("rules", "the provider exceeds %d bytes".formatted(MAX_PROVIDER_BYTES));
+      throw new InvalidFieldException(
+          "rules", "the provider exceeds %d bytes".formatted(MAX_PROVIDER_BYTES));
     }
     return provider.build();
   }
@@ -69,20 +75,23 @@ public final class ProviderFields {
   private static IdentityProvider.Rule parseRule(String field, LoginRule rule) {
     if (rule.claims() == null || rule.claims().isEmpty()) {
       // A public provider signs a JWT for anyone who has an account.
-      throw new InvalidFieldException(field + ".claims", "must name a claim, such as {groups: routing}");
+      throw new InvalidFieldException(
+          field + ".claims", "must name a claim, such as {groups: routing}");
     } else if (rule.role() == TokenRole.JOIN) {
       throw new InvalidFieldException(field + ".role", "must be read, deploy or admin");
     }
     IdentityProvider.Rule.Builder result =
         IdentityProvider.Rule.newBuilder()
-            .setGrant(TokenGrants.parseGrant(field, rule.role(), rule.namespaces(), rule.permissions()));
-    new TreeMap<>(rule.claims()).forEach((claim, value) -> {
-      String claimField = appendField(field + ".claims", claim);
-      result.addClaims(
-          Label.newBuilder()
-              .setKey(parseText(claimField, claim, ""))
-              .setValue(parseText(claimField, Fields.requirePresent(claimField, value), "")));
-    });
+            .setGrant(
+                TokenGrants.parseGrant(field, rule.role(), rule.namespaces(), rule.permissions()));
+    new TreeMap<>(rule.claims())
+        .forEach((claim, value) -> {
+          String claimField = appendField(field + ".claims", claim);
+          result.addClaims(
+              Label.newBuilder()
+                  .setKey(parseText(claimField, claim, ""))
+                  .setValue(parseText(claimField, Fields.requirePresent(claimField, value), "")));
+        });
     return result.build();
   }
 

@@ -27,7 +27,8 @@ public final class TokenGrants {
       @Nullable List<TokenPermission> permissions) {
     Token.Builder grant =
         Token.newBuilder()
-            .setRole(Token.Role.valueOf(Fields.requirePresent(appendField(path, "role"), role).name()));
+            .setRole(
+                Token.Role.valueOf(Fields.requirePresent(appendField(path, "role"), role).name()));
     String field = appendField(path, "namespaces");
     boolean hasAll = namespaces == null || namespaces.equals(List.of(Namespaces.ALL));
     boolean isLimitable = role == TokenRole.READ || role == TokenRole.DEPLOY;
@@ -47,9 +48,11 @@ public final class TokenGrants {
         continue;
       } else if (!isLimitable) {
         throw new InvalidFieldException(field, "only a read or deploy token takes permissions");
-      } else if (!hasAll && (permission == TokenPermission.DRAIN || permission == TokenPermission.BACKUP)) {
+      } else if (!hasAll
+          && (permission == TokenPermission.DRAIN || permission == TokenPermission.BACKUP)) {
         throw new InvalidFieldException(
-            field, "drain and backup concern every namespace, so the token cannot be limited to some");
+            field,
+            "drain and backup concern every namespace, so the token cannot be limited to some");
       }
       grant.addPermissions(Token.Permission.valueOf(permission.name()));
     }

@@ -1,9 +1,7 @@
 package dev.tiller.server.network;
 
-import com.google.common.collect.Lists;
-import dev.tiller.server.config.Authorities;
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -20,6 +18,7 @@ import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.wire.CertificateRequest;
 import dev.tiller.protocol.wire.CertificateResponse;
 import dev.tiller.protocol.wire.Enrolment;
+import dev.tiller.server.config.Authorities;
 import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +29,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,18 +96,24 @@ final class CertificateIssuer {
       ClusterState state = node.readState().join();
       Authorities authorities = getAuthorities.get();
       CertificateAuthority authority =
-          request.getAcceptsOtherCa() ? authorities.getWorkerIssuer() : authorities.getServerIssuer();
-      CertificateResponse response = switch (request.getKindCase()) {
-        case ENROLMENT -> enrolWorker(state, authority, request.getEnrolment());
-        case CURRENT_CERTIFICATE ->
-            renewCertificate(
-                state, authority, Pem.parseCertificate(request.getCurrentCertificate().toByteArray()));
-        case KIND_NOT_SET ->
-            createRefusal("the request has neither an enrolment nor a certificate");
-      };
+          request.getAcceptsOtherCa()
+              ? authorities.getWorkerIssuer()
+              : authorities.getServerIssuer();
+      CertificateResponse response =
+          switch (request.getKindCase()) {
+            case ENROLMENT -> enrolWorker(state, authority, request.getEnrolment());
+            case CURRENT_CERTIFICATE ->
+                renewCertificate(
+                    state,
+                    authority,
+                    Pem.parseCertificate(request.getCurrentCertificate().toByteArray()));
+            case KIND_NOT_SET ->
+                createRefusal("the request has neither an enrolment nor a certificate");
+          };
       return response.toBuilder()
           .addAllCaCertificates(
-              Lists.transform(authorities.listTrustedByWorkers(), ca -> ByteString.copyFrom(Pem.encodeDer(ca))))
+              Lists.transform(
+                  authorities.listTrustedByWorkers(), ca -> ByteString.copyFrom(Pem.encodeDer(ca))))
           .build();
     } catch (CompletionException e) {
       return createUnavailable(String.valueOf(Throwables.getRootCause(e).getMessage()));
@@ -116,7 +122,8 @@ final class CertificateIssuer {
     }
   }
 
-  private CertificateResponse enrolWorker(ClusterState state, CertificateAuthority authority, Enrolment enrolment)
+  private CertificateResponse enrolWorker(
+      ClusterState state, CertificateAuthority authority, Enrolment enrolment)
       throws GeneralSecurityException {
     Token token = state.findToken(Secrets.hashSecret(enrolment.getJoinSecret()));
     if (token == null || token.getRole() != Token.Role.JOIN) {
@@ -143,9 +150,11 @@ final class CertificateIssuer {
     };
   }
 
-  private CertificateResponse renewCertificate(ClusterState state, CertificateAuthority authority, X509Certificate certificate)
+  private CertificateResponse renewCertificate(
+      ClusterState state, CertificateAuthority authority, X509Certificate certificate)
       throws GeneralSecurityException {
-    if (getAuthorities.get().listTrusted().stream().noneMatch(ca -> CertificateAuthority.isSignedBy(certificate, ca))
+    if (getAuthorities.get().listTrusted().stream()
+            .noneMatch(ca -> CertificateAuthority.isSignedBy(certificate, ca))
         || !(Identity.readFrom(certificate) instanceof Identity.Worker worker)) {
       return createRefusal("the certificate is not that of a worker of this cluster");
     }

@@ -48,8 +48,8 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
     this.logRelay = new TaskLogRelay(workerConnections, environment::sendToPeer, node::getStatus);
   }
 
-  public void openWorkerListener(
-      InetAddress address, WorkerTrust trust, InputService inputs) throws IOException {
+  public void openWorkerListener(InetAddress address, WorkerTrust trust, InputService inputs)
+      throws IOException {
     workerTransport.openListener(
         new InetSocketAddress(address, self.getWorkerPort()),
         tls,

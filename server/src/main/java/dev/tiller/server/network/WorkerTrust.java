@@ -2,8 +2,8 @@ package dev.tiller.server.network;
 
 import dev.tiller.client.model.CaStage;
 import dev.tiller.protocol.transport.Connection;
-import dev.tiller.server.config.Authorities;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.server.config.Authorities;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +17,9 @@ import javax.security.auth.x500.X500Principal;
 public final class WorkerTrust {
   public static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
-  /** Each renewal or reconnection costs a handshake, which must not delay the renewals of leases. */
+  /**
+   * Each renewal or reconnection costs a handshake, which must not delay the renewals of leases.
+   */
   private static final int MAX_ACTION_COUNT_PER_CHECK = 50;
 
   private static final int CHECKS_PER_REPEAT = 10;
@@ -48,7 +50,8 @@ public final class WorkerTrust {
   }
 
   void addConnection(String workerName, Connection connection) {
-    entries.put(connection, new Entry(workerName, Objects.requireNonNull(connection.getPeerCertificate())));
+    entries.put(
+        connection, new Entry(workerName, Objects.requireNonNull(connection.getPeerCertificate())));
   }
 
   void recordTrust(Connection connection, String trust) {
@@ -72,7 +75,9 @@ public final class WorkerTrust {
         .toList();
   }
 
-  /** Asks outdated workers to renew, and closes the connections that only a retired CA vouched for. */
+  /**
+   * Asks outdated workers to renew, and closes the connections that only a retired CA vouched for.
+   */
   public synchronized void checkConnections() {
     Authorities authorities = getAuthorities();
     if (authorities.stage() == CaStage.TRUST) {
@@ -93,7 +98,8 @@ public final class WorkerTrust {
       } else if (!issuers.contains(entry.issuer)) {
         pair.getKey().close();
       } else if (!entry.trust.isEmpty() && !entry.trust.equals(expected)) {
-        pair.getKey().sendMessage(GatewayMessage.newBuilder().setRenewCertificate(entry.trust).build());
+        pair.getKey()
+            .sendMessage(GatewayMessage.newBuilder().setRenewCertificate(entry.trust).build());
       } else {
         continue;
       }

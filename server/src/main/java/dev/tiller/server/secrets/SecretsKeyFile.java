@@ -1,14 +1,14 @@
 package dev.tiller.server.secrets;
 
-import dev.tiller.core.state.EncryptedValues;
-import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.model.Secret;
-import java.util.HexFormat;
-import java.nio.file.Files;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.protocol.tls.FileSync;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A server's copy of the key. It is read at each use, so installing it needs no restart. */
@@ -68,7 +68,9 @@ public final class SecretsKeyFile {
 
   public synchronized void replaceAllKeys(SecretsKey key) throws IOException {
     key.writeTo(file);
-    try (var addedFiles = Files.newDirectoryStream(file.toAbsolutePath().resolveSibling(""), file.getFileName() + ADDED_INFIX + "*")) {
+    try (var addedFiles =
+        Files.newDirectoryStream(
+            file.toAbsolutePath().resolveSibling(""), file.getFileName() + ADDED_INFIX + "*")) {
       for (Path added : addedFiles) {
         Files.delete(added);
       }
@@ -76,6 +78,7 @@ public final class SecretsKeyFile {
   }
 
   private Path getAddedFile(long keyId) {
-    return file.resolveSibling(file.getFileName() + ADDED_INFIX + HexFormat.of().toHexDigits(keyId));
+    return file.resolveSibling(
+        file.getFileName() + ADDED_INFIX + HexFormat.of().toHexDigits(keyId));
   }
 }

@@ -1,8 +1,5 @@
 package dev.tiller.server.http;
 
-import dev.tiller.client.model.TokenRequest;
-import dev.tiller.client.model.TokenPermission;
-import java.util.EnumMap;
 import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -16,6 +13,8 @@ import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.JobStatus;
+import dev.tiller.client.model.TokenPermission;
+import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -33,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -78,7 +78,9 @@ class ApiSecurityTest {
     String deploy = createToken("matrix-deploy", TokenRole.DEPLOY, null);
     Map<TokenPermission, String> secretsByPermission = new EnumMap<>(TokenPermission.class);
     for (TokenPermission permission : PERMITTED_PATHS.keySet()) {
-      var request = new TokenRequest("matrix-" + permission, TokenRole.READ, null, null, null, List.of(permission));
+      var request =
+          new TokenRequest(
+              "matrix-" + permission, TokenRole.READ, null, null, null, List.of(permission));
       secretsByPermission.put(permission, api.cluster.execute(Api.createToken(request)).secret());
     }
     List<String> openPaths = new ArrayList<>();
@@ -119,7 +121,15 @@ class ApiSecurityTest {
     }
 
     assertThat(openPaths)
-        .containsExactlyInAnyOrder("/health/live", "/health/ready", "/openapi.json", "/v1/login", "/v1/login", "/v1/login/start", "/.well-known/openid-configuration", "/.well-known/jwks.json");
+        .containsExactlyInAnyOrder(
+            "/health/live",
+            "/health/ready",
+            "/openapi.json",
+            "/v1/login",
+            "/v1/login",
+            "/v1/login/start",
+            "/.well-known/openid-configuration",
+            "/.well-known/jwks.json");
   }
 
   @Test
@@ -279,7 +289,8 @@ class ApiSecurityTest {
         RequestLimits.DEFAULT,
         () -> "",
         null,
-        null, List.of());
+        null,
+        List.of());
   }
 
   private static ClusterStatus getClusterOverTls(int port, Path caFile) {

@@ -1,6 +1,5 @@
 package dev.tiller.server.http;
 
-import java.util.List;
 import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.defineJob;
 import static dev.tiller.server.http.ApiFixture.parseBody;
@@ -20,6 +19,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -53,7 +53,8 @@ class HeldRequestsApiTest {
             RequestLimits.DEFAULT,
             () -> "",
             HeldRequestsApiTest::readLog,
-            null, List.of());
+            null,
+            List.of());
     http = HttpClient.newHttpClient();
     assertThat(sendRequest("/health/live").join().version()).isEqualTo(HttpClient.Version.HTTP_2);
   }

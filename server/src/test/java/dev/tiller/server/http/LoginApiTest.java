@@ -1,6 +1,5 @@
 package dev.tiller.server.http;
 
-import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import dev.tiller.client.model.LoginResult;
 import dev.tiller.client.model.LoginStart;
 import dev.tiller.client.model.TokenPermission;
 import dev.tiller.client.model.TokenRole;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -69,10 +69,15 @@ class LoginApiTest {
         () ->
             """
             {"issuer": "%1$s", "jwks_uri": "%1$s/keys", "token_endpoint": "%1$s/token",
-             "authorization_endpoint": "%1$s/authorize"}"""
+             "authorization_endpoint": "%1$s/authorize"}\
+            """
                 .formatted(issuer));
     serveJson("/keys", () -> new JWKSet(key).toString());
-    serveJson("/token", () -> "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"id_token\": \"%s\"}".formatted(idToken));
+    serveJson(
+        "/token",
+        () ->
+            "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"id_token\": \"%s\"}"
+                .formatted(idToken));
     server.start();
     putProvider("sso", issuer);
   }
@@ -111,7 +116,8 @@ class LoginApiTest {
         .claim("groups", List.of(groups));
   }
 
-  private static String signJwt(JWSAlgorithm algorithm, JWSSigner signer, JWTClaimsSet.Builder claims) throws JOSEException {
+  private static String signJwt(
+      JWSAlgorithm algorithm, JWSSigner signer, JWTClaimsSet.Builder claims) throws JOSEException {
     var jwt = new SignedJWT(new JWSHeader.Builder(algorithm).keyID("k").build(), claims.build());
     jwt.sign(signer);
     return jwt.serialize();
@@ -144,7 +150,8 @@ class LoginApiTest {
     assertThat(login.token().namespaces()).containsExactly("a", "b");
     assertThat(login.token().name()).startsWith("sso:user@example.com:");
     LoginRequest lower = LoginRequest.ofJwt("sso", signJwt(claims)).withRole(TokenRole.READ);
-    assertThat(api.cluster.execute(LoginApi.finishLogin(lower)).token().role()).isEqualTo(TokenRole.READ);
+    assertThat(api.cluster.execute(LoginApi.finishLogin(lower)).token().role())
+        .isEqualTo(TokenRole.READ);
   }
 
   @Test
@@ -158,31 +165,51 @@ class LoginApiTest {
   @Test
   void eachInvalidJwtIsRefusedWithItsCause() throws Exception {
     assertThatThrownBy(() -> logIn(createClaims("other"))).hasMessageContaining("no rule");
-    assertThatThrownBy(() -> logIn(createClaims().claim("email", "root@example.com").claim("email_verified", false)))
+    assertThatThrownBy(() ->
+            logIn(createClaims().claim("email", "root@example.com").claim("email_verified", false)))
         .hasMessageContaining("no rule");
-    assertThatThrownBy(() -> logIn(createClaims("b").issuer("https://example.com"))).hasMessageContaining("iss");
-    assertThatThrownBy(() -> logIn(createClaims("b").audience("tiller"))).hasMessageContaining("aud");
-    assertThatThrownBy(() -> logIn(createClaims("b").expirationTime(new Date(1000)))).hasMessageContaining("Expired");
-    assertThatThrownBy(() -> logIn(createClaims("b").expirationTime(null))).hasMessageContaining("exp");
-    String symmetric = signJwt(JWSAlgorithm.HS256, new MACSigner(key.toRSAPublicKey().getEncoded()), createClaims("b"));
+    assertThatThrownBy(() -> logIn(createClaims("b").issuer("https://example.com")))
+        .hasMessageContaining("iss");
+    assertThatThrownBy(() -> logIn(createClaims("b").audience("tiller")))
+        .hasMessageContaining("aud");
+    assertThatThrownBy(() -> logIn(createClaims("b").expirationTime(new Date(1000))))
+        .hasMessageContaining("Expired");
+    assertThatThrownBy(() -> logIn(createClaims("b").expirationTime(null)))
+        .hasMessageContaining("exp");
+    String symmetric =
+        signJwt(
+            JWSAlgorithm.HS256,
+            new MACSigner(key.toRSAPublicKey().getEncoded()),
+            createClaims("b"));
     assertThatThrownBy(() -> exchangeJwt("sso", symmetric)).hasMessageContaining("algorithm");
-    assertThatThrownBy(() -> exchangeJwt("sso", new PlainJWT(createClaims("b").build()).serialize()))
+    assertThatThrownBy(
+            () -> exchangeJwt("sso", new PlainJWT(createClaims("b").build()).serialize()))
         .hasMessageContaining("Unsecured");
-    String forged = signJwt(JWSAlgorithm.RS256, new RSASSASigner(new RSAKeyGenerator(2048).generate()), createClaims("b"));
+    String forged =
+        signJwt(
+            JWSAlgorithm.RS256,
+            new RSASSASigner(new RSAKeyGenerator(2048).generate()),
+            createClaims("b"));
     assertThatThrownBy(() -> exchangeJwt("sso", forged)).hasMessageContaining("signature");
   }
 
   @Test
   void idTokenMustHaveTheNonceAndTheClientOfItsLogin() throws Exception {
     LoginRequest request =
-        api.cluster.execute(LoginApi.startLogin(new LoginStart("sso", "http://127.0.0.1/callback"))).request().withCode("c");
+        api.cluster
+            .execute(LoginApi.startLogin(new LoginStart("sso", "http://127.0.0.1/callback")))
+            .request()
+            .withCode("c");
 
     idToken = signJwt(createClaims("b").audience("tiller").claim("nonce", "other"));
-    assertThatThrownBy(() -> api.cluster.execute(LoginApi.finishLogin(request))).hasMessageContaining("nonce");
+    assertThatThrownBy(() -> api.cluster.execute(LoginApi.finishLogin(request)))
+        .hasMessageContaining("nonce");
     idToken = signJwt(createClaims("b").claim("nonce", request.nonce()));
-    assertThatThrownBy(() -> api.cluster.execute(LoginApi.finishLogin(request))).hasMessageContaining("audience");
+    assertThatThrownBy(() -> api.cluster.execute(LoginApi.finishLogin(request)))
+        .hasMessageContaining("audience");
     idToken = signJwt(createClaims("b").audience("tiller").claim("nonce", request.nonce()));
-    assertThat(api.cluster.execute(LoginApi.finishLogin(request)).token().role()).isEqualTo(TokenRole.DEPLOY);
+    assertThat(api.cluster.execute(LoginApi.finishLogin(request)).token().role())
+        .isEqualTo(TokenRole.DEPLOY);
   }
 
   @Test
@@ -191,7 +218,8 @@ class LoginApiTest {
     String jwt = signJwt(createClaims().claim("email", "root@example.com"));
     try (TillerClient client = createClient(exchangeJwt("brief", jwt))) {
       putProvider("brief", issuer + "/absent");
-      assertThatThrownBy(() -> exchangeJwt("brief", jwt)).hasMessageContaining("cannot use the provider brief");
+      assertThatThrownBy(() -> exchangeJwt("brief", jwt))
+          .hasMessageContaining("cannot use the provider brief");
       assertThat(client.listAll(Api.listTokens())).isNotEmpty();
 
       api.cluster.execute(LoginApi.deleteProvider("brief"));

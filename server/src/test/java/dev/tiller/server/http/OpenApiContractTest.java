@@ -1,6 +1,5 @@
 package dev.tiller.server.http;
 
-import dev.tiller.server.secrets.SecretsKey;
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.RolloutStatus;
+import dev.tiller.server.secrets.SecretsKey;
 import java.io.File;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -189,9 +189,18 @@ class OpenApiContractTest {
     callOperation("deleteProvider", "sso", null, 200);
     callOperation("rotateSigningKey", "", "{\"issuer\": \"https://example.com\"}", 200);
     callOperation("getIssuer", "", null, 200);
-    callOperation("advanceCa", "", "{\"server_id\": 1, \"stage\": \"trust\", \"certificate\": \"a\", \"private_key\": \"b\"}", 400);
+    callOperation(
+        "advanceCa",
+        "",
+        "{\"server_id\": 1, \"stage\": \"trust\", \"certificate\": \"a\", \"private_key\": \"b\"}",
+        400);
     callOperation("listCurrentWorkers", "", null, 200);
-    callOperation("putSecretsKey", "", "{\"server_id\": 1, \"key\": \"%s\"}".formatted(SecretsKey.generateKey().formatKey().strip()), 200);
+    callOperation(
+        "putSecretsKey",
+        "",
+        "{\"server_id\": 1, \"key\": \"%s\"}"
+            .formatted(SecretsKey.generateKey().formatKey().strip()),
+        200);
     callOperation("reencryptSecrets", "", null, 400);
     callOperation("getSigningKeys", "", null, 200);
   }

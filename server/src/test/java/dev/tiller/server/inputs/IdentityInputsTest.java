@@ -22,13 +22,18 @@ class IdentityInputsTest {
     fixture = new InputFixture(directory);
     fixture.raiseFeatureLevel();
     fixture.registerWorker("w");
-    String jwk = new ECKeyGenerator(Curve.P_256).algorithm(JWSAlgorithm.ES256).generate().toJSONString();
-    SigningKey.Builder key = SigningKey.newBuilder().setId("k").setPrivateJwk(fixture.key.encryptSecret("k", jwk));
+    String jwk =
+        new ECKeyGenerator(Curve.P_256).algorithm(JWSAlgorithm.ES256).generate().toJSONString();
+    SigningKey.Builder key =
+        SigningKey.newBuilder().setId("k").setPrivateJwk(fixture.key.encryptSecret("k", jwk));
     fixture.decideCommand(
-        Command.newBuilder().setRotateSigningKey(RotateSigningKey.newBuilder().setIssuer("https://example.com").setKey(key)));
+        Command.newBuilder()
+            .setRotateSigningKey(
+                RotateSigningKey.newBuilder().setIssuer("https://example.com").setKey(key)));
     fixture.putSecret("password", "1");
     fixture.putJob(
-        "a", "'files':[{'path':'a.jwt','identity':{'audience':'x','ttl':'10s'}},{'path':'b','template':'{{secrets.password}}'}]");
+        "a",
+        "'files':[{'path':'a.jwt','identity':{'audience':'x','ttl':'10s'}},{'path':'b','template':'{{secrets.password}}'}]");
   }
 
   @Test
@@ -37,7 +42,9 @@ class IdentityInputsTest {
     fixture.sendAllInputs();
     fixture.putSecret("password", "2");
     fixture.advanceBy(4_900);
-    assertThat(connection.getContents()).hasSize(2).containsOnly(connection.getContents().getFirst());
+    assertThat(connection.getContents())
+        .hasSize(2)
+        .containsOnly(connection.getContents().getFirst());
 
     fixture.advanceBy(100);
 
@@ -58,6 +65,8 @@ class IdentityInputsTest {
     fixture.areTasksLeased = false;
     fixture.putSecret("password", "2");
     fixture.advanceBy(6_000);
-    assertThat(connection.getContents()).hasSize(2).containsOnly(connection.getContents().getFirst());
+    assertThat(connection.getContents())
+        .hasSize(2)
+        .containsOnly(connection.getContents().getFirst());
   }
 }

@@ -502,7 +502,7 @@ public final class Agent {
         case PROBE ->
             link.sendMessage(WorkerMessage.newBuilder().setProbe(message.getProbe()).build());
         // A newer server may send kinds that this agent does not know.
-        case STATUS, TAKEOVER, CONNECTION_LIMIT, KIND_NOT_SET -> {}
+        case STATUS, TAKEOVER, CONNECTION_LIMIT, RENEW_CERTIFICATE, KIND_NOT_SET -> {}
       }
     }
 

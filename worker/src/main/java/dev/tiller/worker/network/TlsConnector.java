@@ -1,7 +1,7 @@
 package dev.tiller.worker.network;
 
-import dev.tiller.protocol.enrolment.WorkerCredentials;
 import com.google.common.base.Throwables;
+import dev.tiller.protocol.enrolment.WorkerCredentials;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.ConnectionHandler;
@@ -36,7 +36,10 @@ public final class TlsConnector implements GatewayConnector {
   }
 
   private TlsConnector(
-      Transport transport, TlsContext tls, @Nullable WorkerCredentials credentials, ExecutorEventLoop loop) {
+      Transport transport,
+      TlsContext tls,
+      @Nullable WorkerCredentials credentials,
+      ExecutorEventLoop loop) {
     this.credentials = credentials;
     this.transport = transport;
     this.tls = tls;
@@ -103,7 +106,10 @@ public final class TlsConnector implements GatewayConnector {
         loop.dispatchAction(() -> listener.onMessage(message));
         return;
       }
-      Runnable reportTrust = () -> sendMessage(WorkerMessage.newBuilder().setTrust(credentials.getStoredTrust()).build());
+      Runnable reportTrust =
+          () ->
+              sendMessage(
+                  WorkerMessage.newBuilder().setTrust(credentials.getStoredTrust()).build());
       if (message.getRenewCertificate().equals(credentials.getStoredTrust())) {
         credentials.requestRenewal(reportTrust);
       } else {

@@ -42,7 +42,8 @@ public final class Block {
   }
 
   void addAttribute(String name, Object value, int attributeLine) {
-    if (!Values.isNull(value) && attributes.put(name, new Attribute(value, attributeLine)) != null) {
+    if (!Values.isNull(value)
+        && attributes.put(name, new Attribute(value, attributeLine)) != null) {
       throw new SourceException(attributeLine, "the attribute %s is repeated".formatted(name));
     }
   }
@@ -82,7 +83,9 @@ public final class Block {
     return blocks.stream().filter(block -> block.type.equals(childType)).toList();
   }
 
-  /** Returns the members of all child blocks of {@code childType} as one block, which may be empty. */
+  /**
+   * Returns the members of all child blocks of {@code childType} as one block, which may be empty.
+   */
   public Block getBlock(String childType) {
     List<Block> found = listBlocks(childType);
     if (found.isEmpty()) {

@@ -245,7 +245,10 @@ final class HclEvaluator {
   private List<Object> evaluateSplat(SplatExpressionContext splat) {
     List<Object> elements = Values.toList(evaluate(splat.exprTerm()));
     for (ParserRuleContext access :
-        splat.splat().getRuleContext(ParserRuleContext.class, 0).getRuleContexts(ParserRuleContext.class)) {
+        splat
+            .splat()
+            .getRuleContext(ParserRuleContext.class, 0)
+            .getRuleContexts(ParserRuleContext.class)) {
       elements.replaceAll(element -> applyAccess(element, access));
     }
     return elements;

@@ -56,7 +56,10 @@ record HclFunctions(Path directory) {
       return result != null ? result : callOtherFunction(name, arguments);
     } catch (IndexOutOfBoundsException | NoSuchElementException _) {
       throw new IllegalArgumentException(name + ": an argument is missing or out of range");
-    } catch (IOException | JacksonException | PatternSyntaxException | IllegalArgumentException failure) {
+    } catch (IOException
+        | JacksonException
+        | PatternSyntaxException
+        | IllegalArgumentException failure) {
       throw new IllegalArgumentException(name + ": " + failure.getMessage(), failure);
     }
   }
@@ -74,7 +77,9 @@ record HclFunctions(Path directory) {
       case "trimsuffix" -> Strings.CS.removeEnd(texts.get(0), texts.get(1));
       case "replace" -> texts.get(0).replace(texts.get(1), texts.get(2));
       case "regex_replace" ->
-          com.google.re2j.Pattern.compile(texts.get(1)).matcher(texts.get(0)).replaceAll(texts.get(2));
+          com.google.re2j.Pattern.compile(texts.get(1))
+              .matcher(texts.get(0))
+              .replaceAll(texts.get(2));
       case "split" -> Splitter.on(texts.get(0)).splitToList(texts.get(1));
       case "strlen" -> BigDecimal.valueOf(texts.get(0).codePoints().count());
       case "substr" ->
@@ -82,10 +87,13 @@ record HclFunctions(Path directory) {
               StringUtils.substring(texts.get(0), toInteger(arguments.get(1))),
               toInteger(arguments.get(2)) < 0 ? Integer.MAX_VALUE : toInteger(arguments.get(2)));
       case "indent" ->
-          texts.get(1).replace("\n", "\n" + " ".repeat(Math.min(toInteger(arguments.get(0)), 1024)));
+          texts
+              .get(1)
+              .replace("\n", "\n" + " ".repeat(Math.min(toInteger(arguments.get(0)), 1024)));
       case "format" -> formatText(texts.get(0), texts.subList(1, texts.size()).iterator());
       case "basename" -> String.valueOf(Path.of(texts.get(0)).getFileName());
-      case "dirname" -> texts.get(0).contains("/") ? StringUtils.substringBeforeLast(texts.get(0), "/") : ".";
+      case "dirname" ->
+          texts.get(0).contains("/") ? StringUtils.substringBeforeLast(texts.get(0), "/") : ".";
       case "urlencode" -> URLEncoder.encode(texts.get(0), UTF_8);
       case "base64encode" -> Base64.getEncoder().encodeToString(texts.get(0).getBytes(UTF_8));
       case "base64decode" -> new String(Base64.getDecoder().decode(texts.get(0)), UTF_8);
@@ -120,14 +128,17 @@ record HclFunctions(Path directory) {
       case "distinct" -> toList(first).stream().distinct().toList();
       case "sort" -> toList(first).stream().map(Values::toText).sorted().toList();
       case "reverse" -> toList(first).reversed();
-      case "slice" -> toList(first).subList(toInteger(arguments.get(1)), toInteger(arguments.get(2)));
+      case "slice" ->
+          toList(first).subList(toInteger(arguments.get(1)), toInteger(arguments.get(2)));
       case "coalesce" ->
           arguments.stream().filter(value -> !Values.isNull(value)).findFirst().orElseThrow();
       case "coalescelist" ->
           arguments.stream().filter(value -> !toList(value).isEmpty()).findFirst().orElseThrow();
       case "merge" -> {
         Map<String, Object> merged = new LinkedHashMap<>();
-        arguments.stream().filter(map -> !Values.isNull(map)).forEach(map -> merged.putAll(toMap(map)));
+        arguments.stream()
+            .filter(map -> !Values.isNull(map))
+            .forEach(map -> merged.putAll(toMap(map)));
         yield merged;
       }
       case "zipmap" -> {
@@ -203,7 +214,8 @@ record HclFunctions(Path directory) {
                   case "%" -> "%";
                   case "q" -> new JsonMapper().writeValueAsString(arguments.next());
                   case "d", "x" ->
-                      String.format(Locale.ROOT, verb.group(), toNumber(arguments.next()).toBigInteger());
+                      String.format(
+                          Locale.ROOT, verb.group(), toNumber(arguments.next()).toBigInteger());
                   case "f" -> String.format(Locale.ROOT, verb.group(), toNumber(arguments.next()));
                   default -> ("%" + verb.group(1) + "s").formatted(arguments.next());
                 }));

@@ -55,7 +55,8 @@ public final class HclReader {
     if (type.equals("variable")) {
       String name = getLabel(block);
       ExpressionContext valueType = findAttribute(body, "type");
-      defineVariable(name, valueType == null ? "" : valueType.getText(), findAttribute(body, "default"));
+      defineVariable(
+          name, valueType == null ? "" : valueType.getText(), findAttribute(body, "default"));
       return true;
     } else if (!type.equals("variables") && !type.equals("locals")) {
       return false;
@@ -150,7 +151,8 @@ public final class HclReader {
           HclEvaluator scope =
               evaluator.withVariable(
                   iterator == null ? type : iterator.getText(), Map.of("key", key, "value", value));
-          List<Object> labelValues = labels == null ? List.of() : Values.toList(scope.evaluate(labels));
+          List<Object> labelValues =
+              labels == null ? List.of() : Values.toList(scope.evaluate(labels));
           var child =
               new Block(
                   type,

@@ -41,7 +41,8 @@ final class HclSyntax {
 
   private static final Pattern DIRECTIVE =
       Pattern.compile("%\\{(~?)\\s*(if|else|endif|for|endfor)\\b([^\\n]*?)(~?)}");
-  private static final Pattern STRIPPING_INTERPOLATION = Pattern.compile("\\$\\{(~?)([^}\\n]*?)(~?)}");
+  private static final Pattern STRIPPING_INTERPOLATION =
+      Pattern.compile("\\$\\{(~?)([^}\\n]*?)(~?)}");
 
   private static final BaseErrorListener THROWING_LISTENER =
       new BaseErrorListener() {

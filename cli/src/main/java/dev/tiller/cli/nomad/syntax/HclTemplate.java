@@ -113,7 +113,8 @@ final class HclTemplate {
 
   /** A template that is only one interpolation has that value, of any type. */
   Object evaluate(HclEvaluator evaluator) {
-    if (parts.size() == 1 && parts.getFirst().expression instanceof ExpressionContext only) {
+    ExpressionContext only = parts.size() == 1 ? parts.getFirst().expression : null;
+    if (only != null) {
       return evaluator.evaluate(only);
     }
     var output = new StringBuilder();
@@ -145,7 +146,8 @@ final class HclTemplate {
     if (endIndex < 0) {
       throw new IllegalArgumentException("the directive %s is unbalanced".formatted(keyword));
     }
-    ExpressionContext argument = findFirst(directive, FunctionCallContext.class).arguments().expression(0);
+    ExpressionContext argument =
+        findFirst(directive, FunctionCallContext.class).arguments().expression(0);
     int elseIndex = findKeyword(index + 1, "else");
     if (keyword.equals("for")) {
       evaluator

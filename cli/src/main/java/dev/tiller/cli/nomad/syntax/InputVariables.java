@@ -8,7 +8,9 @@ import org.openrewrite.hcl.internal.grammar.HCLParser.BodyContentContext;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The values that the user gives to the {@code variable} blocks of job files. The last one wins. */
+/**
+ * The values that the user gives to the {@code variable} blocks of job files. The last one wins.
+ */
 public final class InputVariables {
   /** A value from the command line, which is an expression if its variable is a collection. */
   private record Argument(String text) {}

@@ -2,20 +2,24 @@ package dev.tiller.cli.nomad.syntax;
 
 import static java.util.Map.entry;
 
+import com.google.common.base.Ascii;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import com.google.common.base.Ascii;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads a job in the JSON of Nomad's API, as {@code nomad job inspect} prints it, under HCL's names. */
+/**
+ * Reads a job in the JSON of Nomad's API, as {@code nomad job inspect} prints it, under HCL's
+ * names.
+ */
 public final class NomadJsonReader {
-  private static final Pattern WORD_BOUNDARY = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
 
   /** The fields whose name in HCL is not their own in snake case. */
   private static final Map<String, String> HCL_NAMES =
@@ -72,8 +76,17 @@ public final class NomadJsonReader {
   /** What the servers record about a job, which is no part of its definition. */
   private static final Set<String> STATUS_FIELDS =
       Set.of(
-          "Status", "StatusDescription", "Stable", "Version", "SubmitTime", "CreateIndex",
-          "ModifyIndex", "JobModifyIndex", "NomadTokenID", "SpecType", "VersionTag");
+          "Status",
+          "StatusDescription",
+          "Stable",
+          "Version",
+          "SubmitTime",
+          "CreateIndex",
+          "ModifyIndex",
+          "JobModifyIndex",
+          "NomadTokenID",
+          "SpecType",
+          "VersionTag");
 
   private final Map<JsonPointer, Integer> linesByPath = new HashMap<>();
 
@@ -120,7 +133,8 @@ public final class NomadJsonReader {
       } else if (VERBATIM_FIELDS.contains(field) && value.isObject()) {
         var child = new Block(name, "", getLine(fieldPath));
         value.forEachEntry((key, member) ->
-            child.addAttribute(key, Values.fromJson(member), getLine(fieldPath.appendProperty(key))));
+            child.addAttribute(
+                key, Values.fromJson(member), getLine(fieldPath.appendProperty(key))));
         block.addBlock(child);
       } else if (field.equals("Volumes")) {
         value.forEachEntry((key, volume) ->

@@ -3,8 +3,8 @@ package dev.tiller.cli.nomad.syntax;
 import dev.tiller.client.json.InvalidFieldException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
@@ -93,7 +93,7 @@ final class Values {
   }
 
   static boolean areEqual(Object left, Object right) {
-    return left instanceof BigDecimal first && right instanceof BigDecimal second
+    return (left instanceof BigDecimal first && right instanceof BigDecimal second)
         ? first.compareTo(second) == 0
         : left.equals(right);
   }

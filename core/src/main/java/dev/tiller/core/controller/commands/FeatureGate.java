@@ -48,8 +48,14 @@ public final class FeatureGate {
           new Feature("a template that lists exports", FeatureGate::listsExports),
           new Feature("a cordon", Command::hasCordonWorker),
           new Feature("permissions", command -> command.getPutToken().getPermissionsCount() > 0),
-          new Feature("single sign-on", command -> command.hasPutIdentityProvider() || command.hasDeleteIdentityProvider()),
-          new Feature("identity", command -> command.hasRotateSigningKey() || command.getPutJob().getSpec().getTask().getHasIdentity()),
+          new Feature(
+              "single sign-on",
+              command -> command.hasPutIdentityProvider() || command.hasDeleteIdentityProvider()),
+          new Feature(
+              "identity",
+              command ->
+                  command.hasRotateSigningKey()
+                      || command.getPutJob().getSpec().getTask().getHasIdentity()),
           new Feature("rotating the secrets key", Command::hasReencryptSecrets),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));

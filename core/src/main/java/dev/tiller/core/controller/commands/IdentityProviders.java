@@ -1,7 +1,7 @@
 package dev.tiller.core.controller.commands;
 
-import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -34,7 +34,8 @@ public final class IdentityProviders {
     }
     List<IdentityProvider> providers = listOthers(proposed.getState(), provider.getName());
     if (providers.size() >= MAX_PROVIDER_COUNT) {
-      return Results.createError(Code.CONFLICT, "the limit of %d providers is reached", providers.size());
+      return Results.createError(
+          Code.CONFLICT, "the limit of %d providers is reached", providers.size());
     }
     providers.add(provider);
     providers.sort(Comparator.comparing(IdentityProvider::getName));
@@ -59,13 +60,16 @@ public final class IdentityProviders {
   }
 
   private static List<IdentityProvider> listOthers(ClusterState state, String name) {
-    List<IdentityProvider> providers = new ArrayList<>(state.getClusterInfo().getIdentityProvidersList());
+    List<IdentityProvider> providers =
+        new ArrayList<>(state.getClusterInfo().getIdentityProvidersList());
     providers.removeIf(provider -> provider.getName().equals(name));
     return providers;
   }
 
-  private static Transaction.Builder writeProviders(ClusterState state, List<IdentityProvider> providers) {
+  private static Transaction.Builder writeProviders(
+      ClusterState state, List<IdentityProvider> providers) {
     ClusterInfo.Builder info = state.getClusterInfo().toBuilder();
-    return Transaction.newBuilder().setClusterInfo(info.clearIdentityProviders().addAllIdentityProviders(providers));
+    return Transaction.newBuilder()
+        .setClusterInfo(info.clearIdentityProviders().addAllIdentityProviders(providers));
   }
 }

@@ -1,16 +1,16 @@
 package dev.tiller.core.controller.commands;
 
-import dev.tiller.core.model.SigningKey;
-import dev.tiller.core.model.ClusterInfo;
-import dev.tiller.core.model.ReencryptSecrets;
-import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
+import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DeleteSecret;
+import dev.tiller.core.model.ReencryptSecrets;
 import dev.tiller.core.model.Secret;
+import dev.tiller.core.model.SigningKey;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.core.state.SecretStore;
 
 /** Decides users' changes to secrets, of which it sees only the ciphertext. */
@@ -39,18 +39,26 @@ public final class SecretCommands {
     return Results.APPLIED.toBuilder().setCreated(old == null).build();
   }
 
-  /** A value keeps its version and time, so no task restarts. One that has changed meanwhile stays. */
+  /**
+   * A value keeps its version and time, so no task restarts. One that has changed meanwhile stays.
+   */
   public static CommandResult reencryptSecrets(ProposedState proposed, ReencryptSecrets command) {
-    ClusterInfo.Builder info = proposed.getState().getClusterInfo().toBuilder().setSecretsKeyId(command.getKeyId());
+    ClusterInfo.Builder info =
+        proposed.getState().getClusterInfo().toBuilder().setSecretsKeyId(command.getKeyId());
     Transaction.Builder transaction = Transaction.newBuilder();
     for (ReencryptSecrets.Replacement replacement : command.getReplacementsList()) {
       Secret old = proposed.getState().getSecrets().findSecret(replacement.getName());
       if (old != null && old.getCiphertext().equals(replacement.getOldCiphertext())) {
-        transaction.addPutSecrets(old.toBuilder().setKeyId(command.getKeyId()).setCiphertext(replacement.getCiphertext()));
+        transaction.addPutSecrets(
+            old.toBuilder()
+                .setKeyId(command.getKeyId())
+                .setCiphertext(replacement.getCiphertext()));
       }
       for (SigningKey.Builder key : info.getSigningKeysBuilderList()) {
         if (key.getPrivateJwk().getCiphertext().equals(replacement.getOldCiphertext())) {
-          key.getPrivateJwkBuilder().setKeyId(command.getKeyId()).setCiphertext(replacement.getCiphertext());
+          key.getPrivateJwkBuilder()
+              .setKeyId(command.getKeyId())
+              .setCiphertext(replacement.getCiphertext());
         }
       }
     }

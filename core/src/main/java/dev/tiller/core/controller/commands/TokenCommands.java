@@ -1,8 +1,5 @@
 package dev.tiller.core.controller.commands;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import dev.tiller.core.decision.ProposedState;
@@ -15,6 +12,9 @@ import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.NamespaceRemovals;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** Decides the creation and revocation of tokens. */
@@ -37,7 +37,8 @@ public final class TokenCommands {
     Transaction.Builder transaction = Transaction.newBuilder();
     boolean isLogin = !token.getProviderName().isEmpty();
     if (isLogin && IdentityProviders.findProvider(state, token.getProviderName()) == null) {
-      return Results.createError(Code.NOT_FOUND, "provider=%s does not exist", token.getProviderName());
+      return Results.createError(
+          Code.NOT_FOUND, "provider=%s does not exist", token.getProviderName());
     }
     int tokenCount = 0;
     List<Token> tokensOfSubject = new ArrayList<>();
@@ -66,7 +67,8 @@ public final class TokenCommands {
     }
     if (tokensOfSubject.size() >= MAX_COUNT_PER_SUBJECT) {
       transaction.addDeletedTokenHashes(
-          Collections.min(tokensOfSubject, Comparator.comparingLong(Token::getCreatedAtMs)).getHash());
+          Collections.min(tokensOfSubject, Comparator.comparingLong(Token::getCreatedAtMs))
+              .getHash());
     } else if (tokenCount >= (isLogin ? MAX_COUNT_FOR_LOGIN : MAX_TOKEN_COUNT)) {
       return Results.createError(Code.CONFLICT, "the limit of %d tokens is reached", tokenCount);
     }

@@ -50,11 +50,22 @@ public final class IdentityEndpoints {
 
   public List<Route> createRoutes() {
     return List.of(
-        Route.defineRoute("GET", "/.well-known/openid-configuration", null, "getIssuer", "Describe the issuer of tasks' JWTs")
+        Route.defineRoute(
+                "GET",
+                "/.well-known/openid-configuration",
+                null,
+                "getIssuer",
+                "Describe the issuer of tasks' JWTs")
             .buildContent(Content.JSON, _ -> renderJson(IdentityEndpoints::describeIssuer)),
-        Route.defineRoute("GET", KEYS_PATH, null, "getSigningKeys", "Get the keys that verify tasks' JWTs")
+        Route.defineRoute(
+                "GET", KEYS_PATH, null, "getSigningKeys", "Get the keys that verify tasks' JWTs")
             .buildContent(Content.JSON, _ -> renderJson(this::listKeys)),
-        Route.defineRoute("POST", "/v1/cluster/signing-keys", ADMIN, "rotateSigningKey", "Create a key for tasks' JWTs")
+        Route.defineRoute(
+                "POST",
+                "/v1/cluster/signing-keys",
+                ADMIN,
+                "rotateSigningKey",
+                "Create a key for tasks' JWTs")
             .withBody(SigningKeyRequest.class)
             .buildJson(Acknowledgement.class, this::rotateKey));
   }
@@ -66,7 +77,9 @@ public final class IdentityEndpoints {
           if (state.getClusterInfo().getSigningKeysCount() == 0) {
             throw new ProblemException(404, "the cluster has no signing key");
           }
-          return new Content(Content.JSON, ApiJson.MAPPER.writeValueAsBytes(renderer.apply(state.getClusterInfo())));
+          return new Content(
+              Content.JSON,
+              ApiJson.MAPPER.writeValueAsBytes(renderer.apply(state.getClusterInfo())));
         });
   }
 
@@ -91,32 +104,49 @@ public final class IdentityEndpoints {
   private CompletableFuture<Acknowledgement> rotateKey(Exchange exchange) {
     SigningKeyRequest request = exchange.parseBody(SigningKeyRequest.class);
     if (request.algorithm() != null && !ALGORITHMS.contains(request.algorithm())) {
-      throw new InvalidFieldException("algorithm", "expected ES256 or RS256, found " + InvalidFieldException.quoteValue(request.algorithm()));
+      throw new InvalidFieldException(
+          "algorithm",
+          "expected ES256 or RS256, found "
+              + InvalidFieldException.quoteValue(request.algorithm()));
     }
     RotateSigningKey.Builder command =
         RotateSigningKey.newBuilder()
             .setIssuer(request.issuer() == null ? "" : ProviderFields.parseIssuer(request.issuer()))
-            .setDelayMs(Units.parseDuration("delay", request.delay(), 10 * Units.MINUTE, 0, 7 * Units.DAY))
+            .setDelayMs(
+                Units.parseDuration("delay", request.delay(), 10 * Units.MINUTE, 0, 7 * Units.DAY))
             .setRevokesEarlierKeys(Boolean.TRUE.equals(request.revoke()));
     return exchange
-        .prepareWrite(state -> generateKey(state, request.algorithm() != null ? request.algorithm() : getAlgorithm(state)))
-        .thenCompose(key -> Results.submitAndAcknowledge(exchange, Command.newBuilder().setRotateSigningKey(command.setKey(key))));
+        .prepareWrite(state ->
+            generateKey(
+                state, request.algorithm() != null ? request.algorithm() : getAlgorithm(state)))
+        .thenCompose(key ->
+            Results.submitAndAcknowledge(
+                exchange, Command.newBuilder().setRotateSigningKey(command.setKey(key))));
   }
 
   private static String getAlgorithm(ClusterState state) {
     List<SigningKey> keys = state.getClusterInfo().getSigningKeysList();
-    return keys.isEmpty() ? ALGORITHMS.getFirst() : parsePublicKey(keys.getLast()).path("alg").asString();
+    return keys.isEmpty()
+        ? ALGORITHMS.getFirst()
+        : parsePublicKey(keys.getLast()).path("alg").asString();
   }
 
   private SigningKey generateKey(ClusterState state, String algorithm) {
-    JWKGenerator<?> generator = algorithm.equals("RS256") ? new RSAKeyGenerator(2048) : new ECKeyGenerator(Curve.P_256);
+    JWKGenerator<?> generator =
+        algorithm.equals("RS256") ? new RSAKeyGenerator(2048) : new ECKeyGenerator(Curve.P_256);
     try {
-      JWK key = generator.algorithm(JWSAlgorithm.parse(algorithm)).keyUse(KeyUse.SIGNATURE).keyIDFromThumbprint(true).generate();
+      JWK key =
+          generator
+              .algorithm(JWSAlgorithm.parse(algorithm))
+              .keyUse(KeyUse.SIGNATURE)
+              .keyIDFromThumbprint(true)
+              .generate();
       return SigningKey.newBuilder()
           .setId(key.getKeyID())
           .setPublicJwk(key.toPublicJWK().toJSONString())
           // No stored secret has a name with a space.
-          .setPrivateJwk(keyFile.encryptSecret(state, "signing key " + key.getKeyID(), key.toJSONString()))
+          .setPrivateJwk(
+              keyFile.encryptSecret(state, "signing key " + key.getKeyID(), key.toJSONString()))
           .build();
     } catch (IOException | JOSEException failure) {
       throw new ProblemException(409, String.valueOf(failure.getMessage()));

@@ -1,13 +1,11 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.protocol.tls.Secrets;
-import dev.tiller.client.TokenSecrets;
-import dev.tiller.server.node.ServerNode;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tiller.client.TokenSecrets;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.LoginChallenge;
@@ -22,6 +20,7 @@ import dev.tiller.core.model.RevokeToken;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Route;
@@ -31,6 +30,7 @@ import dev.tiller.server.login.LoginException;
 import dev.tiller.server.login.LoginRules;
 import dev.tiller.server.login.OidcClient;
 import dev.tiller.server.login.TokenGrants;
+import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;
 import java.net.URI;
@@ -69,15 +69,26 @@ public final class LoginEndpoints {
 
   public List<Route> createRoutes() {
     return List.of(
-        Route.defineRoute("GET", "/v1/login", null, "getLoginOptions", "List the providers through which people log in")
+        Route.defineRoute(
+                "GET",
+                "/v1/login",
+                null,
+                "getLoginOptions",
+                "List the providers through which people log in")
             .buildJson(LoginOptions.class, _ -> CompletableFuture.completedFuture(listOptions())),
         Route.defineRoute("POST", "/v1/login/start", null, "startLogin", "Begin a person's login")
             .withBody(LoginStart.class)
             .buildJson(LoginChallenge.class, this::startLogin),
-        Route.defineRoute("POST", "/v1/login", null, "finishLogin", "Exchange a code or a JWT for a token")
+        Route.defineRoute(
+                "POST", "/v1/login", null, "finishLogin", "Exchange a code or a JWT for a token")
             .withBody(LoginRequest.class)
             .buildJson(LoginResult.class, this::finishLogin),
-        Route.defineRoute("DELETE", "/v1/token", READ, "logOut", "Revoke the request's token, if a login created it")
+        Route.defineRoute(
+                "DELETE",
+                "/v1/token",
+                READ,
+                "logOut",
+                "Revoke the request's token, if a login created it")
             .buildJson(Acknowledgement.class, LoginEndpoints::logOut));
   }
 
@@ -95,22 +106,25 @@ public final class LoginEndpoints {
     return callProvider(
         start.provider(),
         (_, client, secret) ->
-            redirectUri == null ? client.startDeviceFlow(secret) : client.startCodeFlow(URI.create(redirectUri)));
+            redirectUri == null
+                ? client.startDeviceFlow(secret)
+                : client.startCodeFlow(URI.create(redirectUri)));
   }
 
   private CompletableFuture<LoginResult> finishLogin(Exchange exchange) {
     LoginRequest request = exchange.parseBody(LoginRequest.class);
     return callProvider(
-            request.provider(),
-            (provider, client, secret) -> {
-              JsonNode claims = readClaims(request, client, secret);
-              return claims == null
-                  ? new LoginResult(null, null)
-                  : issueToken(provider, claims, request).join();
-            });
+        request.provider(),
+        (provider, client, secret) -> {
+          JsonNode claims = readClaims(request, client, secret);
+          return claims == null
+              ? new LoginResult(null, null)
+              : issueToken(provider, claims, request).join();
+        });
   }
 
-  private static @Nullable JsonNode readClaims(LoginRequest request, OidcClient client, @Nullable String clientSecret)
+  private static @Nullable JsonNode readClaims(
+      LoginRequest request, OidcClient client, @Nullable String clientSecret)
       throws IOException, LoginException {
     if (request.jwt() != null) {
       return client.verifyJwt(request.jwt());
@@ -125,10 +139,14 @@ public final class LoginEndpoints {
         clientSecret);
   }
 
-  private CompletableFuture<LoginResult> issueToken(IdentityProvider provider, JsonNode claims, LoginRequest request) {
+  private CompletableFuture<LoginResult> issueToken(
+      IdentityProvider provider, JsonNode claims, LoginRequest request) {
     String username = LoginRules.getUsername(provider, claims);
     Token.Builder token =
-        LoginRules.findGrant(provider, claims, request.role() == null ? null : Token.Role.valueOf(request.role().name()));
+        LoginRules.findGrant(
+            provider,
+            claims,
+            request.role() == null ? null : Token.Role.valueOf(request.role().name()));
     if (token == null) {
       throw new ProblemException(
           403,
@@ -136,7 +154,9 @@ public final class LoginEndpoints {
               .formatted(
                   provider.getName(),
                   username,
-                  request.role() == null ? "a role" : "the role " + ApiJson.formatEnum(request.role()),
+                  request.role() == null
+                      ? "a role"
+                      : "the role " + ApiJson.formatEnum(request.role()),
                   claims.propertyNames()));
     }
     String secret = TokenSecrets.generateSecret();
@@ -144,7 +164,8 @@ public final class LoginEndpoints {
     long nowMillis = node.readWallMillis();
     // No name that an admin chooses has a colon.
     token
-        .setName(String.join(":", provider.getName(), username, hash.substring(0, NAME_SUFFIX_LENGTH)))
+        .setName(
+            String.join(":", provider.getName(), username, hash.substring(0, NAME_SUFFIX_LENGTH)))
         .setHash(hash)
         .setProviderName(provider.getName())
         .setSubject(Secrets.hashSecret(claims.path("sub").asString()))
@@ -152,7 +173,9 @@ public final class LoginEndpoints {
         .setExpiresAtMs(nowMillis + provider.getTokenTtlMs());
     Command.Builder command = Command.newBuilder().setPutToken(token);
     command.setAudit(
-        AuditRecords.describeCommand(command.build(), "", "").setAction("login").setTokenName(token.getName()));
+        AuditRecords.describeCommand(command.build(), "", "")
+            .setAction("login")
+            .setTokenName(token.getName()));
     return node.submitCommand(command.build())
         .thenApply(ProblemException::requireSuccess)
         .thenApply(_ -> new LoginResult(TokenGrants.renderToken(token.build()), secret));
@@ -168,11 +191,14 @@ public final class LoginEndpoints {
             throw new ProblemException(404, "there is no provider " + quoteValue(providerName));
           }
           Semaphore permits =
-              permitsByProvider.computeIfAbsent(providerName, _ -> new Semaphore(MAX_CALL_COUNT_PER_PROVIDER));
+              permitsByProvider.computeIfAbsent(
+                  providerName, _ -> new Semaphore(MAX_CALL_COUNT_PER_PROVIDER));
           if (!permits.tryAcquire()) {
-            throw new ProblemException(429, "too many logins wait for the provider " + providerName);
+            throw new ProblemException(
+                429, "too many logins wait for the provider " + providerName);
           }
-          return CompletableFuture.supplyAsync(() -> runCall(state, provider, call), Thread::startVirtualThread)
+          return CompletableFuture.supplyAsync(
+                  () -> runCall(state, provider, call), Thread::startVirtualThread)
               .whenComplete((_, _) -> permits.release());
         });
   }
@@ -191,11 +217,14 @@ public final class LoginEndpoints {
       throw new ProblemException(400, String.valueOf(invalid.getMessage()));
     } catch (IOException failure) {
       throw new ProblemException(
-          502, "cannot use the provider %s at %s: %s".formatted(provider.getName(), provider.getIssuer(), failure.getMessage()));
+          502,
+          "cannot use the provider %s at %s: %s"
+              .formatted(provider.getName(), provider.getIssuer(), failure.getMessage()));
     }
   }
 
-  private @Nullable String readClientSecret(ClusterState state, IdentityProvider provider) throws IOException {
+  private @Nullable String readClientSecret(ClusterState state, IdentityProvider provider)
+      throws IOException {
     if (provider.getClientSecretName().isEmpty()) {
       return null;
     }
@@ -209,9 +238,11 @@ public final class LoginEndpoints {
   private static CompletableFuture<Acknowledgement> logOut(Exchange exchange) {
     Token token = exchange.getToken();
     if (token.getProviderName().isEmpty()) {
-      throw new ProblemException(409, "no login has created this token, so only an admin can revoke it");
+      throw new ProblemException(
+          409, "no login has created this token, so only an admin can revoke it");
     }
     return Results.submitAndAcknowledge(
-        exchange, Command.newBuilder().setRevokeToken(RevokeToken.newBuilder().setName(token.getName())));
+        exchange,
+        Command.newBuilder().setRevokeToken(RevokeToken.newBuilder().setName(token.getName())));
   }
 }

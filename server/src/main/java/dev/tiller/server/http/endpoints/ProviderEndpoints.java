@@ -22,17 +22,24 @@ public final class ProviderEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.defineRoute("GET", "/v1/providers", ADMIN, "listProviders", "List the providers of single sign-on")
+        Route.defineRoute(
+                "GET",
+                "/v1/providers",
+                ADMIN,
+                "listProviders",
+                "List the providers of single sign-on")
             .buildPaged(ProviderDefinition.class, ProviderEndpoints::listProviders),
         Route.defineRoute("PUT", PATH, ADMIN, "putProvider", "Create or replace a provider")
             .withBody(ProviderDefinition.class)
             .buildJson(Acknowledgement.class, ProviderEndpoints::putProvider),
-        Route.defineRoute("DELETE", PATH, ADMIN, "deleteProvider", "Delete a provider and revoke its tokens")
+        Route.defineRoute(
+                "DELETE", PATH, ADMIN, "deleteProvider", "Delete a provider and revoke its tokens")
             .buildJson(
                 Acknowledgement.class,
                 exchange ->
                     Results.submitAndAcknowledge(
-                        exchange, Command.newBuilder().setDeleteIdentityProvider(exchange.getPathName()))));
+                        exchange,
+                        Command.newBuilder().setDeleteIdentityProvider(exchange.getPathName()))));
   }
 
   private static CompletableFuture<Page<ProviderDefinition>> listProviders(Exchange exchange) {
@@ -46,7 +53,9 @@ public final class ProviderEndpoints {
 
   private static CompletableFuture<Acknowledgement> putProvider(Exchange exchange) {
     IdentityProvider provider =
-        ProviderFields.parseProvider(exchange.getPathName(), exchange.parseBody(ProviderDefinition.class));
-    return Results.submitAndAcknowledge(exchange, Command.newBuilder().setPutIdentityProvider(provider));
+        ProviderFields.parseProvider(
+            exchange.getPathName(), exchange.parseBody(ProviderDefinition.class));
+    return Results.submitAndAcknowledge(
+        exchange, Command.newBuilder().setPutIdentityProvider(provider));
   }
 }

@@ -1,6 +1,5 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.server.login.TokenGrants;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -14,15 +13,14 @@ import dev.tiller.client.model.TokenInfo;
 import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Command;
-import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RevokeToken;
 import dev.tiller.core.model.Token;
 import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
-import dev.tiller.server.http.views.Values;
 import dev.tiller.server.jobspec.Fields;
+import dev.tiller.server.login.TokenGrants;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -47,7 +45,8 @@ public final class TokenEndpoints {
             .forMonitoring()
             .buildJson(
                 TokenInfo.class,
-                exchange -> exchange.runMonitoring(() -> TokenGrants.renderToken(exchange.getToken()))),
+                exchange ->
+                    exchange.runMonitoring(() -> TokenGrants.renderToken(exchange.getToken()))),
         Route.defineRoute("GET", "/v1/tokens", ADMIN, "listTokens", "List tokens by name")
             .buildPaged(TokenInfo.class, TokenEndpoints::listTokens),
         Route.defineRoute("POST", "/v1/tokens", ADMIN, "createToken", "Create a token")

@@ -1,6 +1,5 @@
 package dev.tiller.server.http.endpoints;
 
-import dev.tiller.core.model.Token;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
@@ -22,6 +21,7 @@ import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.RevokeWorker;
+import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
@@ -114,10 +114,12 @@ public final class WorkerEndpoints {
                 "/v1/workers/{name}/drain",
                 ADMIN,
                 "drainWorker",
-                "Move all tasks off a worker").withPermission(Token.Permission.DRAIN)
+                "Move all tasks off a worker")
+            .withPermission(Token.Permission.DRAIN)
             .withBody(DrainRequest.class)
             .buildJson(Acknowledgement.class, WorkerEndpoints::drainWorker),
-        Route.defineRoute("DELETE", "/v1/workers/{name}/drain", ADMIN, "cancelDrain", "End a drain").withPermission(Token.Permission.DRAIN)
+        Route.defineRoute("DELETE", "/v1/workers/{name}/drain", ADMIN, "cancelDrain", "End a drain")
+            .withPermission(Token.Permission.DRAIN)
             .buildJson(
                 Acknowledgement.class, exchange -> submitDrain(exchange, DrainWorker.newBuilder())),
         Route.defineRoute(
@@ -125,10 +127,12 @@ public final class WorkerEndpoints {
                 "/v1/workers/{name}/cordon",
                 ADMIN,
                 "cordonWorker",
-                "Place no new task on a worker, and leave its tasks running").withPermission(Token.Permission.DRAIN)
+                "Place no new task on a worker, and leave its tasks running")
+            .withPermission(Token.Permission.DRAIN)
             .buildJson(Acknowledgement.class, exchange -> submitCordon(exchange, true)),
         Route.defineRoute(
-                "DELETE", "/v1/workers/{name}/cordon", ADMIN, "uncordonWorker", "End a cordon").withPermission(Token.Permission.DRAIN)
+                "DELETE", "/v1/workers/{name}/cordon", ADMIN, "uncordonWorker", "End a cordon")
+            .withPermission(Token.Permission.DRAIN)
             .buildJson(Acknowledgement.class, exchange -> submitCordon(exchange, false)));
   }
 

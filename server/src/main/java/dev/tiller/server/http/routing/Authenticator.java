@@ -1,6 +1,5 @@
 package dev.tiller.server.http.routing;
 
-import java.util.Objects;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -12,6 +11,7 @@ import dev.tiller.server.http.limits.RequestLimits;
 import dev.tiller.server.http.messages.Caller;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.node.ServerNode;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,8 @@ final class Authenticator {
                 .formatted(limits.requestsPerSecondPerToken()));
       }
       return CompletableFuture.completedFuture(
-          new Caller(checkRole(requireUnexpired(localToken, node.readWallMillis()), route), secret));
+          new Caller(
+              checkRole(requireUnexpired(localToken, node.readWallMillis()), route), secret));
     }
     if (!unknownTokenLimiter.tryAcquire(System.nanoTime())) {
       throw new ProblemException(429, "too many requests have unknown tokens");
@@ -89,7 +90,10 @@ final class Authenticator {
       throw new ProblemException(
           403,
           "the token has the %s role; this request needs %s%s"
-              .formatted(ApiJson.formatEnum(role), ApiJson.formatEnum(required), route.describePermission()));
+              .formatted(
+                  ApiJson.formatEnum(role),
+                  ApiJson.formatEnum(required),
+                  route.describePermission()));
     }
     return token;
   }

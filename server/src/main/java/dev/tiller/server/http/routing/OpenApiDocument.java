@@ -60,7 +60,9 @@ public final class OpenApiDocument {
       operation.putArray("security");
     } else {
       operation.put(
-          "description", "Requires the %s role%s.".formatted(ApiJson.formatEnum(route.role), route.describePermission()));
+          "description",
+          "Requires the %s role%s."
+              .formatted(ApiJson.formatEnum(route.role), route.describePermission()));
     }
     describeParameters(route, operation.putArray("parameters"));
     if (route.bodyReader != null) {

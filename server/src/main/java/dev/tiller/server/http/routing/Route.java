@@ -67,7 +67,9 @@ public final class Route {
   /** Returns whether the request may change the cluster. */
   boolean isWrite() {
     // A login has no token to order its writes by.
-    return !method.equals("GET") && role != null && (role != Token.Role.READ || method.equals("DELETE"));
+    return !method.equals("GET")
+        && role != null
+        && (role != Token.Role.READ || method.equals("DELETE"));
   }
 
   /**

@@ -76,7 +76,9 @@ public final class AuditRecords {
             : " namespaces=" + String.join(",", token.getNamespacesList()))
         + (token.getPermissionsCount() == 0
             ? ""
-            : " permissions=" + String.join(",", Lists.transform(token.getPermissionsList(), ApiJson::formatEnum)));
+            : " permissions="
+                + String.join(
+                    ",", Lists.transform(token.getPermissionsList(), ApiJson::formatEnum)));
   }
 
   private static String describeLimits(Command command) {
