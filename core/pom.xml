@@ -11,6 +11,10 @@
   </parent>
   <artifactId>tiller-core</artifactId>
 
+  <properties>
+    <partitionedRoundsPhase>test</partitionedRoundsPhase>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>
@@ -46,6 +50,7 @@
           <!-- The controller's tests again, with every round partitioned. -->
           <execution>
             <id>partitioned-rounds</id>
+            <phase>${partitionedRoundsPhase}</phase>
             <goals>
               <goal>test</goal>
             </goals>

@@ -2,6 +2,7 @@ package dev.tiller.core.state;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.tiller.core.model.Affinity;
 import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.BudgetShares;
 import dev.tiller.core.model.Constraint;
@@ -371,6 +372,9 @@ public final class StateBudget {
             + 6L * spec.getDependsOnCount();
     for (Constraint constraint : spec.getPlacement().getConstraintsList()) {
       elementCount += 3 + constraint.getValuesCount();
+    }
+    for (Affinity affinity : spec.getAffinitiesList()) {
+      elementCount += 5 + affinity.getCondition().getValuesCount();
     }
     for (AuxiliaryCommand command :
         Iterables.concat(task.getInitCommandsList(), task.getSidecarsList())) {
