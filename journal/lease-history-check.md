@@ -40,7 +40,7 @@ and otherwise skipped them. The load average was mostly 100 to 240 on 32 cores; 
 | P3 under any faults | 176 random, overlapping faults of those kinds, in 4 runs | No overlap. Stops were not judged |
 
 Five tasks with a lease of 5 s stopped when the restart of their agent took over 4 s, which I attribute to the load. One further run ended early, because the harness could not parse a record that SIGKILL had truncated.
-Twice a server stayed out of service for 70 s after a disk stall of 6 s, each time after an earlier exclusion. I did not examine that.
+Twice a server stayed out of service for 70 s after a disk stall of 6 s, each time after an earlier exclusion. That was [N1180](one-probe.md#a-second-look).
 
 **Not covered:** wrong clocks, power loss, a restore, a replaced voter, volumes, a 0.3.0 server, and more than four workers. Consensus and the servers' other messages share a port,
 so no cut made a majority promise *while* entries commit; the simulator does that. Two further faults that attempted it only isolated the leader.
@@ -58,6 +58,7 @@ and always waiting for the confirmation has the same window. The manual now says
 
 **N1061, open: a server that starts on a stalled disk gives no promise.** It syncs its configuration and opens its log before it binds a port. So an operator who restarts a majority of the stalled servers stops the fleet.
 A fix must bind the peer and worker ports before the storage opens, although a promise names the incarnation, which is read from that disk. I did not attempt it. The manual now warns.
+A second reading found that binding early is not enough: a server accepts its peers' messages only with the membership and the epoch from its log, and opening the log repairs and syncs it. The fix needs a read-only opening, and was not built.
 
 **N1062, manual only:** a batch task that completed unconfirmed on a cut-off worker ran again 4 s after its start, with a lease of 20 s. The start lease's journal says so, but the manual did not.
 

@@ -108,6 +108,15 @@ Beside three servers of 0.3.0, a delayed leader of either version was replaced w
 - **Detect loss as early as possible.** Within 160 ms, the followers elect a stuck voter before anyone knows that it is stuck.
 - **N1011: the others' writes show what is usual.** While every disk stalled, a server that had received no entries seemed fast, and another was excluded. The observer's own write now counts too.
 
+## A second look
+
+**N1180: a server stayed excluded for 70 s after a disk stall of 6 s.** Any exclusion within 128 s of the last one counted as a relapse, which is meant for a server that is slow only while it serves.
+Such a server seems healthy as soon as it is excluded. One that stays slow for 2 s beyond the move of its workers is slow without load too, so its recovery is real, and it now returns after 2 s.
+The noise of starved periods caused 24 exclusions in ten seeds, against 25 before; that of slow syncs 2 in both.
+
+**The ten elections under frequent pauses** all fall into the first 5 s of their runs, and none into the other 115 s. They are the cost of learning: until a majority has had two pauses each, a silent leader looks like a dead one.
+Believing the first pause would halve them, and delay the replacement of a stuck leader as described above. That stays as it is.
+
 ## Limits
 
 - The detector's classes fell only from 1,600 to about 1,570 lines. The gain is in rules: no mode, and one score for every cause.

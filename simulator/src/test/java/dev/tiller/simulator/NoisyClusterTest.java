@@ -112,6 +112,20 @@ class NoisyClusterTest extends DirectedTest {
     starved.replicaSlowdown = () -> 1;
   }
 
+  /** N1180. A slowness that outlasts the exclusion was not caused by the server's load. */
+  @Test
+  void serverReturnsSoonAfterASecondStallOfItsDisk() {
+    Server stalled = getFollower();
+    for (int count = 0; count < 2; count++) {
+      Runnable resume = stalled.getLog().stallDisk();
+      assertThat(NoisyRun.countDisruptions(cluster, 6 * SECOND).exclusionCount()).isEqualTo(1);
+      resume.run();
+      var _ = NoisyRun.countDisruptions(cluster, 6 * SECOND);
+
+      assertThat(stalled.isServing()).isTrue();
+    }
+  }
+
   @Test
   void distantServerServes() {
     Server distant = getFollower();

@@ -18,6 +18,7 @@ public final class SlowExclusion {
 
   private boolean isExcluded;
   private long recoveryNanos;
+  private long excludedNanos;
   // The last time at which no majority reported this server.
   private long unreportedNanos;
   // The last time at which a majority reported it while it was excluded.
@@ -41,13 +42,18 @@ public final class SlowExclusion {
       boolean isReportedSlow, boolean isPermitted, int workerCount, long nowNanos) {
     unreportedNanos = isReportedSlow ? unreportedNanos : nowNanos;
     long healthyNanos = nowNanos - reportedNanos;
+    long moveNanos = workerCount * NANOS_PER_WORKER;
     if (isExcluded) {
       reportedNanos = isReportedSlow ? nowNanos : reportedNanos;
+      if (reportedNanos - excludedNanos > Timeouts.SLOW_RECOVERY_NANOS + moveNanos) {
+        // The server is slow without its load too, so the end of that shows that it has recovered.
+        recoveryNanos = Timeouts.SLOW_RECOVERY_NANOS;
+      }
       isExcluded = isPermitted && healthyNanos < recoveryNanos;
     } else if (isPermitted
-        && nowNanos - unreportedNanos
-            > 2 * Timeouts.SUSPICION_NANOS + workerCount * NANOS_PER_WORKER) {
+        && nowNanos - unreportedNanos > 2 * Timeouts.SUSPICION_NANOS + moveNanos) {
       isExcluded = true;
+      excludedNanos = nowNanos;
       reportedNanos = nowNanos;
       recoveryNanos =
           healthyNanos < RELAPSE_NANOS ? RELAPSE_RECOVERY_NANOS : Timeouts.SLOW_RECOVERY_NANOS;
