@@ -36,6 +36,25 @@ class LeaderOffloadTest extends DirectedTest {
     assertThat(listSockets()).isEqualTo(sockets);
   }
 
+  /** N1012. */
+  @Test
+  void slowLeaderInvitesNoClientBetweenItsReplacementAndItsExclusion() {
+    startCluster(5, WORKER_COUNT);
+    cluster.runFor(5 * SECOND);
+    Server slow = cluster.findLeader();
+    Runnable heal =
+        faults.degradeTraffic(List.of(slow.hostId), faults.getHostIds(), 0, 100 * MILLISECOND);
+
+    cluster.runUntil(
+        "it leaves service",
+        3 * SECOND,
+        () -> {
+          assertThat(slow.getNode().prefersOtherServers()).isTrue();
+          return !slow.isServing();
+        });
+    heal.run();
+  }
+
   @Test
   void leaderSharesTheWorkersWithTheOnlyOtherServer() {
     startCluster(3, WORKER_COUNT);

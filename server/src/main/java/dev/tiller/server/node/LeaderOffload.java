@@ -17,19 +17,24 @@ final class LeaderOffload {
    */
   private static final long DELAY_NANOS = SECONDS.toNanos(2);
 
-  private long ineligibleNanos;
+  private long agreedNanos;
   private volatile boolean isActive;
 
   LeaderOffload(long nowNanos) {
-    ineligibleNanos = nowNanos;
+    agreedNanos = nowNanos;
   }
 
+  /**
+   * The request also outlasts the leadership by the delay: a leader that was replaced as slow
+   * leaves service only later, and its clients must not return meanwhile.
+   */
   void recordStatus(NodeStatus status, long nowNanos) {
-    if (status.leaderId() != status.serverId()
-        || status.countServingPeers() < MIN_OTHER_SERVING_COUNT) {
-      ineligibleNanos = nowNanos;
+    boolean hasOthers = status.countServingPeers() >= MIN_OTHER_SERVING_COUNT;
+    boolean isEligible = hasOthers && status.leaderId() == status.serverId();
+    if (isEligible == isActive || !hasOthers || nowNanos - agreedNanos >= DELAY_NANOS) {
+      isActive = isEligible;
+      agreedNanos = nowNanos;
     }
-    isActive = nowNanos - ineligibleNanos >= DELAY_NANOS;
   }
 
   /** Thread-safe. */
