@@ -55,6 +55,7 @@ public final class Agent {
   private final LaunchFetcher fetcher;
   private final AssignmentReceiver assignments;
   private final RenewalLog renewals;
+  private final LateGrantLog lateGrants;
   private final TaskTable tasks;
   private final PromiseRequester promises;
   private final InputTable inputs;
@@ -111,6 +112,7 @@ public final class Agent {
     this.driver = driver;
     this.logReader = logReader;
     this.renewals = new RenewalLog(loop.readNanos());
+    this.lateGrants = new LateGrantLog(logger, workerName);
     this.leaseStartNanos = loop.readRawNanos();
     this.inputs = new InputTable(driver);
     this.volumes = new VolumeTable(volumeStore, this::handleVolumeChange);
@@ -240,6 +242,7 @@ public final class Agent {
       unconfirmedAssignment = null;
       links.updateStandbys();
     }
+    lateGrants.recordGrant(getLeaseAgeNanos());
     leaseStartNanos = renewals.getSentNanos(requestId);
     renewalSequence = renewals.getRenewalSequence(requestId);
     driver.extendLeases(leaseStartNanos, renewals.getTerms(requestId));
@@ -387,6 +390,7 @@ public final class Agent {
             random.nextLong(timeoutNanos, timeoutNanos * 3 / 2),
             () -> {
               grantTimer = null;
+              lateGrants.recordOverdueGrant(getLeaseAgeNanos(), getRenewalIntervalNanos());
               links.recordOverdueGrant();
               if (grantTimer == null) {
                 scheduleGrantTimeout();
