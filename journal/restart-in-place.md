@@ -19,6 +19,7 @@ The first three lost by reasoning, and were not built.
 | **Withhold the end until a renewal that was sent after it is granted** | Chosen |
 
 The supervisor reports the task as unhealthy at once, which takes it out of discovery and makes the agent renew. If the grant comes, the end follows as before. If the delay passes first, the task runs again.
+That holds on promises too, contrary to a reading of the code (`PromiseTest.serviceThatCrashesOnPromisesRestartsInPlace`).
 The task holds its lease without a gap, so the proof of P3 does not change, and neither the log nor the servers' decisions do. The link can still fail between that grant and the end's arrival: one round trip.
 
 ## Costs

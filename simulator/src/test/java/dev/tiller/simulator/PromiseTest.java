@@ -48,6 +48,23 @@ class PromiseTest extends DirectedTest {
   }
 
   @Test
+  void serviceThatCrashesOnPromisesRestartsInPlace() {
+    startCluster(3, 1);
+    execute(Jobs.putJob(Jobs.makeFailing(Jobs.createService("service", 1), 30_000)));
+    awaitRunning("service", 1, SECOND);
+    long taskId = getRunning("service").getFirst().launch.getTaskId();
+
+    Runnable resume = faults.stallAllDisks();
+    awaitRunning("service", 0, 31 * SECOND);
+    awaitRunning("service", 1, 6 * SECOND);
+
+    assertThat(getRunning("service").getFirst().launch.getTaskId()).isEqualTo(taskId);
+    resume.run();
+    cluster.runFor(15 * SECOND);
+    runJob(Jobs.createService("service", 1));
+  }
+
+  @Test
   void tasksOutlastARestartOfAllServersThatLoadSlowly() {
     startTasks(5);
     Runnable finishLoading = faults.restartAllWithoutState();
