@@ -22,8 +22,7 @@ class DeferredLeaseTest extends DirectedTest {
 
   @Test
   void taskOnAWorkerThatWasLostWithTheLeaderMovesWithinASecond() {
-    startCluster(3, 2);
-    execute(Jobs.drainWorker("w1", true, 0));
+    startTwoDatacenters();
     Runnable resume = cluster.machines.getFirst().pauseAgent();
     placeAfterElection(Jobs.createService("service", 1));
     execute(Jobs.drainWorker("w1", false, 0));
@@ -40,8 +39,7 @@ class DeferredLeaseTest extends DirectedTest {
   /** The launch arrives, and the worker's grant from before the election is still valid. */
   @Test
   void taskDoesNotStartWhileItsWorkerCannotRenew() {
-    startCluster(3, 2);
-    execute(Jobs.drainWorker("w1", true, 0));
+    startTwoDatacenters();
     Runnable heal = muteFirstWorker();
     placeAfterElection(Jobs.createService("service", 1));
     execute(Jobs.drainWorker("w1", false, 0));
@@ -86,6 +84,20 @@ class DeferredLeaseTest extends DirectedTest {
 
     assertThat(measureStartNanos(cluster.findLeader(), "service")).isLessThan(20 * MILLISECOND);
     machine.dropsMessage = _ -> false;
+  }
+
+  @Test
+  void noLeaseIsDeferredInADatacenterThatRenewsDuringTheElection() {
+    startCluster(3, 400);
+    cluster.runFor(10 * SECOND);
+    cluster.machines.forEach(machine -> machine.dropsReport = _ -> true);
+
+    placeAfterElection(Jobs.createService("service", 20));
+
+    assertThat(getJob("service").slots().toList())
+        .hasSize(20)
+        .allMatch(slot -> slot.getTask().getLeaseAfterSequence() == 0);
+    cluster.machines.forEach(machine -> machine.dropsReport = _ -> false);
   }
 
   @Test
@@ -233,6 +245,16 @@ class DeferredLeaseTest extends DirectedTest {
 
   private Task getTask() {
     return getJob("service").slots().get(0).getTask();
+  }
+
+  /** The second datacenter's worker is draining. */
+  private void startTwoDatacenters() {
+    startCluster(3, 1);
+    cluster
+        .addMachine(Cluster.createWorkerInfo(1).toBuilder().setDatacenter("other").build())
+        .start();
+    cluster.runFor(SECOND);
+    execute(Jobs.drainWorker("w1", true, 0));
   }
 
   private Runnable muteFirstWorker() {

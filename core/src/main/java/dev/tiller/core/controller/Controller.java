@@ -59,6 +59,7 @@ import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.collections.ListMapper;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,11 @@ public final class Controller {
     this.tokenSweep = new TokenSweep(proposed);
     this.releases = new ReleaseRoller(proposed, work, steps, this::decideGuarded);
     scheduler.recoverQueue();
+  }
+
+  /** Names the datacenters that were not lost with the previous leader. */
+  public void setHeardDatacenters(Set<String> names) {
+    proposed.setHeardDatacenters(names);
   }
 
   /** Queues those of {@code jobNames} that seem to need something, ahead of the recovery scan. */

@@ -12,9 +12,10 @@ import dev.tiller.core.state.WorkerState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker may have been lost together with the previous leader. So until it has renewed in this
- * term, the lease of a task that is placed on it begins only with its next renewal. The task cannot
- * start before that, and its slot can be refilled at once. See journal/deferred-leases.md.
+ * A datacenter may have been lost together with the previous leader. So until a worker of a silent
+ * one has renewed in this term, the lease of a task that is placed on it begins only with its next
+ * renewal. The task cannot start before that, and its slot can be refilled at once. See
+ * journal/deferred-leases.md.
  */
 public final class DeferredLeases {
   private DeferredLeases() {}
@@ -30,7 +31,7 @@ public final class DeferredLeases {
       SlotOrBuilder slot,
       @Nullable Slot replaced) {
     ClusterState state = proposed.getState();
-    if (state.getRenewalSequence(worker.id()) > proposed.getStaleRenewalSequence()
+    if (!proposed.mayBeLostWithFormerLeader(worker)
         || !worker.supportsDeferredLeases()
         || !FeatureLevels.hasLevel4(state)) {
       return 0;

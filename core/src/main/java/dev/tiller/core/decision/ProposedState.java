@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
@@ -54,7 +55,9 @@ public sealed class ProposedState permits ProposedFork {
   private long decidedAtMillis;
   private String tokenName = "";
   private long surgeAfterChangeCount;
+  // The last sequence that may have a renewal which was sent before this term.
   private long staleRenewalSequence;
+  private Set<String> heardDatacenters = Set.of();
   private boolean isForked;
 
   public ProposedState(ClusterState state, int serverId, long term) {
@@ -151,9 +154,14 @@ public sealed class ProposedState permits ProposedFork {
     surgeAfterChangeCount++;
   }
 
-  /** Returns the last sequence that may have a renewal which was sent before this term. */
-  public long getStaleRenewalSequence() {
-    return staleRenewalSequence;
+  /** Returns whether neither the worker nor its datacenter has been heard since the election. */
+  public boolean mayBeLostWithFormerLeader(WorkerState worker) {
+    return getState().getRenewalSequence(worker.id()) <= staleRenewalSequence
+        && !heardDatacenters.contains(worker.datacenter());
+  }
+
+  public void setHeardDatacenters(Set<String> names) {
+    heardDatacenters = names;
   }
 
   /** Declares that the entries up to the open one may have renewals from before this term. */
@@ -317,6 +325,7 @@ public sealed class ProposedState permits ProposedFork {
   final void inheritContext(ProposedState parent) {
     sequence = parent.sequence;
     staleRenewalSequence = parent.staleRenewalSequence;
+    heardDatacenters = parent.heardDatacenters;
     nowNanos = parent.nowNanos;
     wallMillis = parent.wallMillis;
     tokenName = "";

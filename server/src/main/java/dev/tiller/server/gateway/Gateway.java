@@ -6,6 +6,7 @@ import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.concurrent.CoalescedTask;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -28,6 +29,7 @@ public final class Gateway {
   private final GatewayHost host;
   private final List<GatewayShard> shards;
   private final IgnoredRenewals ignoredRenewals = new IgnoredRenewals();
+  private final HeardDatacenters heardDatacenters = new HeardDatacenters();
   private final CoalescedTask dispatchTask;
   private volatile ClusterState latestState = ClusterState.EMPTY;
   private volatile View latestView = View.INITIAL;
@@ -43,7 +45,13 @@ public final class Gateway {
     this.shards =
         shardExecutors.stream()
             .map(executor ->
-                new GatewayShard(serverId, shardExecutors.size(), executor, host, ignoredRenewals))
+                new GatewayShard(
+                    serverId,
+                    shardExecutors.size(),
+                    executor,
+                    host,
+                    ignoredRenewals,
+                    heardDatacenters))
             .toList();
     var stateDispatcher = new StateDispatcher(shards);
     this.dispatchTask =
@@ -86,8 +94,16 @@ public final class Gateway {
 
   public void handleTimers() {
     ignoredRenewals.handleTimers(host.readNanos());
+    heardDatacenters.removeOldNames(host.readNanos());
     dispatchTask.scheduleRun();
     shards.forEach(GatewayShard::handleTimers);
+  }
+
+  /**
+   * Returns the datacenters whose workers have renewed here too recently to be lost with a leader.
+   */
+  public Set<String> listHeardDatacenters() {
+    return heardDatacenters.listRecentNames(host.readNanos());
   }
 
   public int getPrimaryWorkerCount() {

@@ -61,6 +61,7 @@ final class GatewayShard {
   private final CoalescedTask drainTask;
   private final TokenBucket inboxPacer;
   private final IgnoredRenewals ignoredRenewals;
+  private final HeardDatacenters heardDatacenters;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<WorkerChange> changes = new ConcurrentLinkedQueue<>();
   private final DeferredChanges deferredChanges = new DeferredChanges();
@@ -85,7 +86,9 @@ final class GatewayShard {
       int shardCount,
       Executor executor,
       GatewayHost host,
-      IgnoredRenewals ignoredRenewals) {
+      IgnoredRenewals ignoredRenewals,
+      HeardDatacenters heardDatacenters) {
+    this.heardDatacenters = heardDatacenters;
     this.ignoredRenewals = ignoredRenewals;
     this.serverId = serverId;
     this.executor = executor;
@@ -269,6 +272,8 @@ final class GatewayShard {
     session.primaryServerId = 0;
     session.disconnected = false;
     session.heardNanos = host.readNanos();
+    heardDatacenters.recordRenewal(
+        session.registration.getInfo().getDatacenter(), session.heardNanos);
     pushAssignments();
     session.lastRequestId = renew.getRequestId();
     long observedSequence =

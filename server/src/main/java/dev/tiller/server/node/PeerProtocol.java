@@ -138,7 +138,10 @@ final class PeerProtocol {
   void acquireLeadership(long term, long epoch) {
     ownLogTerm = term;
     if (replica.getReloadReason() == null && term >= leaderTerm) {
-      replica.startLeadership(term, epoch);
+      replica
+          .startLeadership(term, epoch)
+          .getController()
+          .setHeardDatacenters(gateway.listHeardDatacenters());
       expireDelayedCommands();
       followLeader(context.serverId(), term);
       broadcastStatus(context.readNanos());

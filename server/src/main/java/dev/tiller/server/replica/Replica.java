@@ -163,11 +163,12 @@ public final class Replica {
     leaderId = newLeaderId;
   }
 
-  public void startLeadership(long term, long epoch) {
+  public Leadership startLeadership(long term, long epoch) {
     firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
     leadership = new Leadership(context, peers, term, epoch, applied, publisher::getState);
     leadership.getController().queueUnsettledJobs(recentJobs.listJobNames());
+    return leadership;
   }
 
   public void endLeadership() {
