@@ -79,5 +79,5 @@ With real processes, an agent was paused and 12 jobs were submitted at intervals
 
 ## The rest
 
-A task that is assigned before the mark, the 2 to 5% above, waited for its lease. The [start deadline](start-deadline.md) replaces it within 5 s.
-`SilentWorkerTest.jobsOfTheFirstSecondAfterTheLossStartWithinFiveSeconds` passes, once its cluster is 12 s old instead of 6 s: no server clears a loss in its first 11.2 s.
+A task that is assigned before the mark, the 2 to 5% above, waited for its lease. The [start deadline](start-deadline.md) replaced it within 5 s, but stopped healthy tasks.
+[Deferred leases](deferred-leases.md) replace it within about a second if the leader was lost too. Under an established leader it still waits (`SilentWorkerTest`, expected to fail).

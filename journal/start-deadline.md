@@ -1,5 +1,7 @@
 # A start deadline
 
+**Removed** in favor of [deferred leases](deferred-leases.md); 393d576c has the code.
+
 Model-checked, and then [built](#what-was-built), with a start lease of 3.5 s. [Promises](lease-promises.md) describes the model, its searches and its limits.
 
 ## Problem
