@@ -11,3 +11,9 @@ while it has a quorum and has itself seen a renewal within the lease's length. T
 **ES256 by default,** because its signatures are far cheaper than RSA's; RS256 is there for verifiers that lack it.
 
 A restore drops the signing key. Otherwise two clusters would sign under one issuer, with the same task ids.
+
+## Cost
+
+`tiller-bench run mixed-wave --jobs identity --scale 0.1 --duration 15` gives every job an identity. In one run each on a busy machine, at 688 new tasks a second, the five input threads together
+took 3,980 µs a change against 370 µs with `--jobs mixed`: about 1 ms for each task, in servers that had just started. The JDK's ES256 signature alone takes 160 µs once it is compiled.
+Each server signs on one thread, and charges a signature to its namespace's share of that thread. So in the worst case five servers start about 5,000 such tasks a second, which is less than the full wave's 6,900.
