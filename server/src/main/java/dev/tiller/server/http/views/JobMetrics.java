@@ -2,7 +2,6 @@ package dev.tiller.server.http.views;
 
 import com.google.common.collect.Comparators;
 import dev.tiller.client.json.ApiJson;
-import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary.TaskCounts;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespace;
@@ -26,7 +25,6 @@ public final class JobMetrics {
   /** One job. A template's row sums its unfinished children, whose names never recur. */
   private static final class Row {
     final JobState job;
-    final JobStatus status;
     long desiredCount;
     long startingCount;
     long runningCount;
@@ -35,9 +33,8 @@ public final class JobMetrics {
     long failedCount;
     boolean hasProblem;
 
-    Row(ClusterState state, JobState job) {
+    Row(JobState job) {
       this.job = job;
-      this.status = JobViews.getStatus(state, job);
     }
 
     void addTasks(ClusterState state, JobState source) {
@@ -86,11 +83,11 @@ public final class JobMetrics {
       if (job.isVisible()
           && (templateName == null || job.record().getFinishedAtMs() == 0)
           && isCovered.test(Namespaces.getNamespace(job.name()))) {
-        rowsByName.computeIfAbsent(owner.name(), _ -> new Row(state, owner)).addTasks(state, job);
+        rowsByName.computeIfAbsent(owner.name(), _ -> new Row(owner)).addTasks(state, job);
       }
     }
     List<Row> rows = rowsByName.values().stream().collect(Comparators.least(jobLimit, IMPORTANCE));
-    metrics.addJobs(rows);
+    metrics.addJobs(state, rows);
     metrics.addGauge(
         "job_metrics_omitted_jobs",
         "Jobs beyond job_limit, which have no series",
@@ -100,13 +97,13 @@ public final class JobMetrics {
     return metrics.text.toString();
   }
 
-  private void addJobs(List<Row> rows) {
+  private void addJobs(ClusterState state, List<Row> rows) {
     Function<Row, String> labels = JobMetrics::formatLabels;
     addGauge(
         "job_status",
         "1 for the job's status",
         rows,
-        row -> formatLabels(row) + ",status=\"" + ApiJson.formatEnum(row.status) + '"',
+        row -> formatLabels(row) + ",status=\"" + ApiJson.formatEnum(JobViews.getStatus(state, row.job)) + '"',
         _ -> 1);
     addGauge(
         "job_version", "The job's version", rows, labels, row -> row.job.record().getVersion());
