@@ -3,7 +3,6 @@ package dev.tiller.core.controller.queue;
 import dev.tiller.core.decision.ProposedFork;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * One partition's {@link JobQueue}. It reads the shared queue, which no thread writes during a
@@ -13,8 +12,9 @@ public final class ForkedJobQueue implements JobQueue {
   private final ProposedFork fork;
   private final SharedJobQueue shared;
   private final PassQueue passes;
-  // The jobs for which the shared queue lacks a deferred call of this round.
-  private final Set<String> changedNames = new HashSet<>();
+  // The jobs for which the shared queue lacks a deferred call of this round, by its subject.
+  private final Set<String> resizedNames = new HashSet<>();
+  private final Set<String> retimedNames = new HashSet<>();
 
   /** The passes that the partition takes in the current round. */
   public interface PassQueue {
@@ -32,14 +32,15 @@ public final class ForkedJobQueue implements JobQueue {
   }
 
   public void endRound() {
-    changedNames.clear();
+    resizedNames.clear();
+    retimedNames.clear();
   }
 
   /** A small change's pass follows in the same round, unless the job already waits for its turn. */
   @Override
   public void markDirty(String jobName, Lane cause) {
     boolean mayFollow =
-        cause == Lane.CHANGES && !shared.isDirty(jobName) && !mayHave(jobName, shared::isLarge);
+        cause == Lane.CHANGES && !shared.isDirty(jobName) && !mayBeLarge(jobName);
     if (!passes.hasPass(jobName) && !(mayFollow && passes.offerPass(jobName))) {
       fork.runShared(() -> shared.markDirty(jobName, cause));
     }
@@ -47,25 +48,29 @@ public final class ForkedJobQueue implements JobQueue {
 
   @Override
   public void setLarge(String jobName, boolean large) {
-    if (large || mayHave(jobName, shared::isLarge)) {
-      deferCall(jobName, () -> shared.setLarge(jobName, large));
+    if (large || mayBeLarge(jobName)) {
+      resizedNames.add(jobName);
+      fork.runShared(() -> shared.setLarge(jobName, large));
+    }
+  }
+
+  /** Most passes of a rollout only repeat the timer of its deadline. */
+  @Override
+  public void markDirtyAfter(String jobName, long delayMillis) {
+    if (retimedNames.contains(jobName) || !shared.isDirtyWithin(jobName, delayMillis)) {
+      deferTimerCall(jobName, () -> shared.markDirtyAfter(jobName, delayMillis));
     }
   }
 
   @Override
-  public void markDirtyAfter(String jobName, long delayMillis) {
-    deferCall(jobName, () -> shared.markDirtyAfter(jobName, delayMillis));
-  }
-
-  @Override
   public void markRestartAfter(String jobName, long delayMillis) {
-    deferCall(jobName, () -> shared.markRestartAfter(jobName, delayMillis));
+    deferTimerCall(jobName, () -> shared.markRestartAfter(jobName, delayMillis));
   }
 
   @Override
   public void cancelTimers(String jobName) {
-    if (mayHave(jobName, shared::hasTimer)) {
-      deferCall(jobName, () -> shared.cancelTimers(jobName));
+    if (shared.hasTimer(jobName) || retimedNames.contains(jobName)) {
+      deferTimerCall(jobName, () -> shared.cancelTimers(jobName));
     }
   }
 
@@ -89,12 +94,12 @@ public final class ForkedJobQueue implements JobQueue {
     }
   }
 
-  private boolean mayHave(String jobName, Predicate<String> hasInSharedQueue) {
-    return hasInSharedQueue.test(jobName) || changedNames.contains(jobName);
+  private boolean mayBeLarge(String jobName) {
+    return shared.isLarge(jobName) || resizedNames.contains(jobName);
   }
 
-  private void deferCall(String jobName, Runnable call) {
-    changedNames.add(jobName);
+  private void deferTimerCall(String jobName, Runnable call) {
+    retimedNames.add(jobName);
     fork.runShared(call);
   }
 }

@@ -80,6 +80,11 @@ public final class SharedJobQueue implements JobQueue {
     return timers.findDueNanos(jobName) != null || restartTimers.findDueNanos(jobName) != null;
   }
 
+  /** Returns whether {@link #markDirtyAfter} would change nothing. */
+  boolean isDirtyWithin(String jobName, long delayMillis) {
+    return isDueWithin(timers, jobName, delayMillis);
+  }
+
   boolean hasWatchers(String jobName) {
     return watchersByJob.containsKey(jobName);
   }
@@ -154,11 +159,15 @@ public final class SharedJobQueue implements JobQueue {
   }
 
   private void advanceTimer(TimerSet<String> set, String jobName, long delayMillis) {
-    long dueNanos = TimerSet.getDueNanos(proposed.getNowNanos(), delayMillis);
-    Long existing = set.findDueNanos(jobName);
-    if (existing == null || existing - dueNanos > 0) {
-      replaceTimer(set, jobName, dueNanos);
+    if (!isDueWithin(set, jobName, delayMillis)) {
+      replaceTimer(set, jobName, TimerSet.getDueNanos(proposed.getNowNanos(), delayMillis));
     }
+  }
+
+  private boolean isDueWithin(TimerSet<String> set, String jobName, long delayMillis) {
+    Long dueNanos = set.findDueNanos(jobName);
+    return dueNanos != null
+        && dueNanos - TimerSet.getDueNanos(proposed.getNowNanos(), delayMillis) <= 0;
   }
 
   private void replaceTimer(TimerSet<String> set, String jobName, @Nullable Long dueNanos) {

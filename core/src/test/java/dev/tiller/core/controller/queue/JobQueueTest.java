@@ -1,5 +1,8 @@
 package dev.tiller.core.controller.queue;
 
+import dev.tiller.core.decision.ProposedFork;
+import dev.tiller.core.state.apply.ForkedState;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.decision.ProposedState;
@@ -29,6 +32,59 @@ class JobQueueTest {
     }
     assertThat(queue.size()).isZero();
     return polled;
+  }
+
+  /** Runs {@code step} in a partition, and then its deferred calls. Returns their number. */
+  private int runInPartition(Consumer<JobQueue> step) {
+    var fork = new ProposedFork(proposed);
+    fork.beginRound(new ForkedState(ClusterState.EMPTY, 1).getFork(0), 0, 0);
+    var noPasses =
+        new ForkedJobQueue.PassQueue() {
+          @Override
+          public boolean hasPass(String jobName) {
+            return false;
+          }
+
+          @Override
+          public boolean offerPass(String jobName) {
+            return false;
+          }
+        };
+    step.accept(new ForkedJobQueue(fork, queue, noPasses));
+    List<Runnable> calls = fork.takeSharedActions();
+    calls.forEach(Runnable::run);
+    return calls.size();
+  }
+
+  @Test
+  void partitionDefersOnlyTheCallsThatChangeTheQueue() {
+    queue.markDirtyAfter("job", 20);
+
+    assertThat(runInPartition(forked -> forked.markDirtyAfter("job", 20))).isZero();
+    int callCount =
+        runInPartition(forked -> {
+          forked.markDirtyAfter("job", 19);
+          forked.setLarge("job", false);
+        });
+
+    assertThat(callCount).isEqualTo(1);
+    assertThat(pollJobsAt(18)).isEmpty();
+    assertThat(pollJobsAt(19)).containsExactly("TIMERS job");
+  }
+
+  @Test
+  void partitionSetsALaterTimerAfterCancellingAnEarlierOne() {
+    queue.markDirtyAfter("job", 20);
+
+    int callCount =
+        runInPartition(forked -> {
+          forked.cancelTimers("job");
+          forked.markDirtyAfter("job", 30);
+        });
+
+    assertThat(callCount).isEqualTo(2);
+    assertThat(pollJobsAt(29)).isEmpty();
+    assertThat(pollJobsAt(30)).containsExactly("TIMERS job");
   }
 
   @Test
