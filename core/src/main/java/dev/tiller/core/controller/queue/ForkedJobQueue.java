@@ -39,8 +39,7 @@ public final class ForkedJobQueue implements JobQueue {
   /** A small change's pass follows in the same round, unless the job already waits for its turn. */
   @Override
   public void markDirty(String jobName, Lane cause) {
-    boolean mayFollow =
-        cause == Lane.CHANGES && !shared.isDirty(jobName) && !mayBeLarge(jobName);
+    boolean mayFollow = cause == Lane.CHANGES && !shared.isDirty(jobName) && !mayBeLarge(jobName);
     if (!passes.hasPass(jobName) && !(mayFollow && passes.offerPass(jobName))) {
       fork.runShared(() -> shared.markDirty(jobName, cause));
     }

@@ -1,15 +1,15 @@
 package dev.tiller.core.controller.queue;
 
-import dev.tiller.core.decision.ProposedFork;
-import dev.tiller.core.state.apply.ForkedState;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.decision.ProposedFork;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.apply.ForkedState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class JobQueueTest {

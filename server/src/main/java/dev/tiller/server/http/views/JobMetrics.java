@@ -103,7 +103,11 @@ public final class JobMetrics {
         "job_status",
         "1 for the job's status",
         rows,
-        row -> formatLabels(row) + ",status=\"" + ApiJson.formatEnum(JobViews.getStatus(state, row.job)) + '"',
+        row ->
+            formatLabels(row)
+                + ",status=\""
+                + ApiJson.formatEnum(JobViews.getStatus(state, row.job))
+                + '"',
         _ -> 1);
     addGauge(
         "job_version", "The job's version", rows, labels, row -> row.job.record().getVersion());
