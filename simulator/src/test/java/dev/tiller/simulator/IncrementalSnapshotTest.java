@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.JobSpec;
@@ -48,9 +49,58 @@ class IncrementalSnapshotTest extends DirectedTest {
 
     List<SnapshotPart> parts = restartAndReadParts(server);
 
-    assertThat(parts).hasSize(2);
-    assertThat(parts.getFirst().getByteCount()).isGreaterThan(BASE_FILE_BYTES);
-    assertThat(parts.getLast().getByteCount()).isBetween(1_000L, 1_200L);
+    assertThat(parts).hasSize(3);
+    assertThat(parts.get(0).getByteCount()).isGreaterThan(BASE_FILE_BYTES);
+    assertThat(parts.get(1).getByteCount()).isBetween(1_000L, 1_500L);
+    assertThat(parts.get(2).getByteCount()).isLessThan(400);
+  }
+
+  @Test
+  void restartedServerReusesItsParts() {
+    Server server = getFollower();
+    takeSnapshot(server);
+    SnapshotPart basePart = restartAndReadParts(server).getFirst();
+    putJob("small", SMALL_FILE_BYTES);
+    takeSnapshot(server);
+
+    assertThat(restartAndReadParts(server)).hasSize(2).startsWith(basePart);
+  }
+
+  @Test
+  void chunksLeaveTheHeapAndReplacedPartsAreUnmapped() {
+    Server server = getFollower();
+    ClusterState first = server.getNode().getLocalState();
+    for (int version = 0; version < 40; version++) {
+      putJob("base", 10_000);
+      cluster.runFor(SECOND / 10);
+      takeSnapshot(server);
+
+      assertThat(server.getNode().getLocalState().getContents().chunks)
+          .noneMatch(chunk -> chunk.data().isInHeap());
+      assertThat(server.disk.mappingCount).isEqualTo(server.disk.listFiles(".part").size());
+    }
+    assertThat(readFiles(first).get("base")).hasSize(BASE_FILE_BYTES);
+  }
+
+  @ParameterizedTest(name = "isLeader={0}")
+  @ValueSource(booleans = {false, true})
+  void serverWhoseMappedPartIsCorruptedReloadsFromAPeer(boolean isLeader) {
+    Server server = isLeader ? cluster.findLeader() : getFollower();
+    takeSnapshot(server);
+
+    server.disk.flipBit(server.disk.listFiles(".part").getFirst(), BASE_FILE_BYTES / 2);
+    cluster.logChecker.expectReload(server.id);
+    server.getLog().requestSnapshot();
+
+    assertThatThrownBy(() -> readFiles(server.getNode().getLocalState()))
+        .hasMessageContaining("is damaged");
+    cluster.runUntil(
+        "the reload", 10 * SECOND, () -> server.getNode().getCounters().reloads.sum() == 1);
+    cluster.runUntilSettled();
+    assertThat(readFiles(server.getNode().getLocalState())).isEqualTo(expectedFiles);
+    putJob("small", SMALL_FILE_BYTES);
+    takeSnapshot(server);
+    assertThat(restartAndReadParts(server)).isNotEmpty();
   }
 
   @Test
@@ -74,9 +124,13 @@ class IncrementalSnapshotTest extends DirectedTest {
     Server server = getFollower();
     for (int operationCount = 1; operationCount < 40; operationCount++) {
       takeSnapshot(server);
-      // Even counts interrupt an append, and odd ones the rewrite after a restart.
+      // Even counts interrupt an append, and odd ones the rewrite after a deletion.
       if (operationCount % 2 == 1) {
         restartAndReadParts(server);
+        putJob("deleted", BASE_FILE_BYTES);
+        takeSnapshot(server);
+        execute(Jobs.stopJob("deleted", true));
+        expectedFiles.remove("deleted");
       }
       putJob("changing", SMALL_FILE_BYTES);
       server.disk.interruptOperation((operationCount + 1) / 2, server::losePower);

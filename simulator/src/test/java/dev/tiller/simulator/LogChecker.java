@@ -46,6 +46,7 @@ final class LogChecker {
   private final Set<String> launchedNames = new HashSet<>();
   private final List<Incident> incidents = new ArrayList<>();
   private final Map<StopReason, Integer> endCounts = new EnumMap<>(StopReason.class);
+  private final Set<Integer> reloadingServerIds = new HashSet<>();
   private boolean damageInjected;
   private int createdTaskCount;
 
@@ -62,6 +63,11 @@ final class LogChecker {
   /** Until this is called, any rejection, repair or reload is a violation. */
   void expectDamage() {
     damageInjected = true;
+  }
+
+  /** A corrupted file may hold chunks of the state of {@code serverId}. */
+  void expectReload(int serverId) {
+    reloadingServerIds.add(serverId);
   }
 
   /** Forgets what a history that was cut back to {@code state} may repeat. */
@@ -128,6 +134,7 @@ final class LogChecker {
           case HISTORY_FORKED -> log.isCut();
           case TRANSACTION_REJECTED -> false;
           case JOB_QUARANTINED -> damageInjected && !incident.getDetail().contains("Exception");
+          case REPLICA_RELOADED -> damageInjected || reloadingServerIds.contains(incident.getServerId());
           default -> damageInjected;
         };
     if (!expected) {

@@ -195,6 +195,9 @@ final class Server {
 
   void corruptFile() {
     disk.corruptFile();
+    if (disk.mappingCount > 0) {
+      cluster.logChecker.expectReload(id);
+    }
     hasLatentDamage = true;
   }
 

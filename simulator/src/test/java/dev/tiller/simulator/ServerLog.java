@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.server.log.storage.MappedSnapshot;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
@@ -250,7 +251,15 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
 
       @Override
       public Runnable finishSnapshot() throws IOException {
-        Runnable installation = parser.finishSnapshot();
+        return recordLoad(parser.finishSnapshot());
+      }
+
+      @Override
+      public Runnable parseStoredSnapshot(MappedSnapshot stored) throws IOException {
+        return recordLoad(parser.parseStoredSnapshot(stored));
+      }
+
+      private Runnable recordLoad(Runnable installation) {
         return () -> {
           cluster.events.traceLine(() -> server + " loads a snapshot");
           loadedSnapshotCount++;

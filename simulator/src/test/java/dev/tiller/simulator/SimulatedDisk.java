@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.server.log.storage.Disk;
 import java.io.EOFException;
 import java.io.File;
@@ -31,6 +32,9 @@ final class SimulatedDisk {
   /** The duration of each sync of the log's writer thread, of a file or of the directory. */
   long syncNanos;
 
+  /** The open mappings of the running process. */
+  int mappingCount;
+
   long syncCount;
   long tokenHash;
 
@@ -52,6 +56,7 @@ final class SimulatedDisk {
 
   /** Returns one process's access, which ends that of the previous process. */
   Disk mount() {
+    mappingCount = 0;
     mount = new Mount();
     return mount;
   }
@@ -126,6 +131,10 @@ final class SimulatedDisk {
     } else {
       file.flipBit(events.random.nextInt(file.getSize()), events.random.nextInt(Byte.SIZE));
     }
+  }
+
+  void flipBit(String name, int offset) {
+    files.get(name).flipBit(offset, 0);
   }
 
   private void persistNames() {
@@ -271,6 +280,35 @@ final class SimulatedDisk {
           throw new EOFException("offset=%d length=%d".formatted(offset, length));
         }
         buffer.put(file.readBytes((int) offset, length));
+      }
+
+      /** Like a real mapping, it shows later corruption of the file. */
+      @Override
+      public RandomAccessBytes mapBytes(long start, long size) throws IOException {
+        checkOpen();
+        mappingCount++;
+        return new RandomAccessBytes() {
+          private boolean isUnmapped;
+
+          @Override
+          public long getSize() {
+            return size;
+          }
+
+          @Override
+          public void copyTo(long offset, byte[] target, int length) {
+            if (isUnmapped || offset + length > size) {
+              throw new Violation("offset=%d length=%d is not mapped", offset, length);
+            }
+            file.readBytes((int) (start + offset), length).get(target, 0, length);
+          }
+
+          @Override
+          public void close() {
+            isUnmapped = true;
+            mappingCount--;
+          }
+        };
       }
 
       @Override

@@ -220,7 +220,7 @@ public final class ClusterState {
   }
 
   public TaskTemplate unpackTemplate(TaskTemplate template) {
-    return PackedSpec.unpackTemplate(template, contents::getData);
+    return PackedSpec.unpackTemplate(template, contents::getVerifiedData);
   }
 
   /** Returns the workers by id. */

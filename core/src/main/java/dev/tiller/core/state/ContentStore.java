@@ -1,5 +1,7 @@
 package dev.tiller.core.state;
 
+import java.io.IOError;
+import java.io.IOException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.Content;
@@ -23,41 +25,28 @@ public final class ContentStore {
       new ContentStore(HashTrie.createEmpty(Chunk::getId, ContentId::low), 0);
 
   /** {@code jobCount} counts jobs and not versions, so that an update touches few chunks. */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Chunk(long idHigh, long idLow, byte[] bytes, int checksum, int jobCount) {
+  public record Chunk(long idHigh, long idLow, ChunkData data, int jobCount) {
     public static Chunk create(Content content, int jobCount) {
-      byte[] bytes = content.getData().toByteArray();
-      return new Chunk(
-          content.getIdHigh(), content.getIdLow(), bytes, computeChecksum(bytes), jobCount);
+      var data = new ChunkData(content.getData().toByteArray());
+      return new Chunk(content.getIdHigh(), content.getIdLow(), data, jobCount);
     }
 
     public ContentId getId() {
       return new ContentId(idHigh, idLow);
     }
 
-    public ByteString getData() {
-      return UnsafeByteOperations.unsafeWrap(bytes);
-    }
-
     public Chunk addJobs(int count) {
-      return new Chunk(idHigh, idLow, bytes, checksum, jobCount + count);
-    }
-
-    public boolean hasValidChecksum() {
-      return checksum == computeChecksum(bytes);
+      return new Chunk(idHigh, idLow, data, jobCount + count);
     }
 
     /** Returns this chunk's term of {@link #sumReferences}. */
     public long sumReferences() {
       return (idHigh ^ idLow) * jobCount;
     }
-
-    private static int computeChecksum(byte[] bytes) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(bytes);
-      return (int) checksum.getValue();
-    }
   }
+
+  /** Holds nearly every chunk. */
+  private static final int BUFFER_BYTES = 32 << 10;
 
   public final HashTrie<ContentId, Chunk> chunks;
   private final long byteCount;
@@ -75,19 +64,30 @@ public final class ContentStore {
     return chunks.size();
   }
 
-  /** Throws {@link IllegalStateException} if no version of this state refers to {@code id}. */
+  /**
+   * Returns unverified bytes, for a receiver that hashes them. Throws {@link IllegalStateException}
+   * if no version of this state refers to {@code id}.
+   */
   public ByteString getData(ContentId id) {
-    return getChunk(id).getData();
+    return UnsafeByteOperations.unsafeWrap(getChunk(id).data.readBytes());
   }
 
-  /** The same, but it also throws if the chunk has changed in memory. */
+  /**
+   * The same, but it also throws if the chunk has changed. For a chunk in a file that is an {@link
+   * IOError}, so that no leader blames a job for the failure of its own disk.
+   */
   ByteString getVerifiedData(ContentId id) {
-    Chunk chunk = getChunk(id);
-    if (!chunk.hasValidChecksum()) {
+    ChunkData data = getChunk(id).data;
+    byte[] bytes = data.readBytes();
+    if (data.matchesChecksum(bytes)) {
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+    if (data.isInHeap()) {
       throw new IllegalStateException(
           "content=%s is damaged in this server's memory".formatted(id));
     }
-    return chunk.getData();
+    throw new IOError(
+        new IOException("content=%s is damaged in this server's snapshot".formatted(id)));
   }
 
   private Chunk getChunk(ContentId id) {
@@ -198,7 +198,7 @@ public final class ContentStore {
         if (chunk == null) {
           throw new InvariantViolationException("content=%s is missing or has another hash", id);
         }
-        byteCount += chunk.bytes.length;
+        byteCount += chunk.data.getLength();
       }
       chunks = chunks.with(id, chunk.addJobs(1));
     }
@@ -207,7 +207,7 @@ public final class ContentStore {
       Chunk chunk = chunks.get(id);
       if (chunk != null) {
         chunks = chunks.with(id, chunk.jobCount > 1 ? chunk.addJobs(-1) : null);
-        byteCount -= chunk.jobCount > 1 ? 0 : chunk.bytes.length;
+        byteCount -= chunk.jobCount > 1 ? 0 : chunk.data.getLength();
       }
     }
   }
@@ -215,9 +215,10 @@ public final class ContentStore {
   /** Returns whether the store holds exactly the chunks of {@code jobs}, undamaged. */
   public boolean isIntact(Iterable<JobState> jobs) {
     long referenceSum = sumReferences(jobs);
+    byte[] buffer = new byte[BUFFER_BYTES];
     for (Chunk chunk : chunks) {
       referenceSum -= chunk.sumReferences();
-      if (!chunk.hasValidChecksum()) {
+      if (!chunk.data.isIntact(buffer)) {
         return false;
       }
     }

@@ -50,6 +50,23 @@ public final class JobLinks {
         .getKeys();
   }
 
+  /** Each of {@code partitions} has the links of the jobs in the partition of its index. */
+  public static JobLinks joinPartitions(List<JobLinks> partitions) {
+    StringMap<StringMap<Boolean>> joined = StringMap.createEmpty();
+    for (JobLinks partition : partitions) {
+      for (String key : partition.namesByLink.getKeys()) {
+        if (joined.get(key) == null) {
+          List<StringMap<Boolean>> names =
+              partitions.stream()
+                  .map(links -> links.namesByLink.getOrDefault(key, StringMap.createEmpty()))
+                  .toList();
+          joined = joined.with(key, StringMap.joinPartitions(names));
+        }
+      }
+    }
+    return new JobLinks(joined);
+  }
+
   public boolean hasSameLinks(JobLinks other) {
     return namesByLink.equals(other.namesByLink);
   }

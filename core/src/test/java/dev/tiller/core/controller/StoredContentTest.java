@@ -28,7 +28,7 @@ import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.ApplyComparison;
-import dev.tiller.core.state.snapshot.ContentCheckpoint;
+import dev.tiller.core.state.snapshot.SnapshotCheckpoint;
 import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -130,17 +130,17 @@ class StoredContentTest {
   void appendedChangesLoadAsTheLatestContent() throws IOException {
     List<JobSpec.Builder> specs = Stream.generate(() -> createLargeSpec("")).limit(12).toList();
     var section = new ByteArrayOutputStream();
-    ContentCheckpoint checkpoint = ContentCheckpoint.NONE;
+    SnapshotCheckpoint checkpoint = SnapshotCheckpoint.NONE;
     for (int round = 0; round < 200; round++) {
       String name = "job-" + random.nextInt(3);
       fixture.putJob(specs.get(random.nextInt(specs.size())).setName(name));
       if (random.nextInt(5) == 0) {
         fixture.stopJob(name, true);
       }
-      checkpoint = checkpoint.appendChanges(fixture.getState(), section);
+      checkpoint = checkpoint.appendRound(fixture.getState(), section, ListMapper.SEQUENTIAL).getCheckpoint();
       var bytes = new ByteArrayOutputStream();
       section.writeTo(bytes);
-      new Snapshot(fixture.getState(), round).writeRecords(bytes, ListMapper.SEQUENTIAL);
+      new Snapshot(fixture.getState(), round).writeLastRound(checkpoint, bytes);
 
       Snapshot loaded = Snapshot.readFrom(new ByteArrayInputStream(bytes.toByteArray()));
 

@@ -7,7 +7,6 @@ import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.apply.TransactionApplier;
-import dev.tiller.core.state.snapshot.MessageBuffer;
 import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,9 +26,9 @@ class BackupFormatTest {
     new Snapshot(TransactionApplier.applyTransaction(ClusterState.EMPTY, transaction, 1), 1)
         .writeTo(backup);
 
-    var buffer = new MessageBuffer();
-    buffer.addBytes(backup.toByteString());
-    assertThat(SnapshotHeader.parseFrom(buffer.takeMessages().getFirst()).getFormatVersion())
+    // The header follows the magic number.
+    var input = backup.toByteString().substring(Long.BYTES).newInput();
+    assertThat(SnapshotHeader.parseDelimitedFrom(input).getFormatVersion())
         .isEqualTo(formatVersion);
   }
 }

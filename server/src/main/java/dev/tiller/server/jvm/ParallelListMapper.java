@@ -12,7 +12,7 @@ public final class ParallelListMapper implements ListMapper {
    * More threads load a snapshot no sooner, and use several times the CPU. See
    * journal/restart-phases.md.
    */
-  private static final int MAX_THREAD_COUNT = 5;
+  private static final int MAX_THREAD_COUNT = 8;
 
   private static final ForkJoinPool POOL =
       new ForkJoinPool(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));

@@ -2,6 +2,10 @@ package dev.tiller.server.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.tiller.server.replica.LoadedSnapshot;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.commands.FeatureGate;
@@ -90,6 +94,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final ShareContext shares;
   private final WriteAdmission writeAdmission;
   private final LeaderOffload offload;
+  private final AtomicReference<Supplier<Optional<LoadedSnapshot>>> preloadedSnapshot = new AtomicReference<>(Optional::empty);
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile @Nullable ReplicatedLog log;
@@ -141,6 +146,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
             environment::readNanos);
     writeAdmission = new WriteAdmission(shares);
     offload = new LeaderOffload(context.readNanos());
+  }
+
+  /** The first load of a snapshot waits for {@code supplier}, and uses its result if that fits. */
+  public void setPreloadedSnapshot(Supplier<Optional<LoadedSnapshot>> supplier) {
+    preloadedSnapshot.set(supplier);
   }
 
   public void start(ReplicatedLog openedLog) {
@@ -504,7 +514,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   @Override
   public SnapshotParser createSnapshotParser() {
-    return new SnapshotDecoder(replica, context.environment().getListMapper());
+    return new SnapshotDecoder(replica, context.environment().getListMapper(), preloadedSnapshot.getAndSet(Optional::empty));
   }
 
   private final class Host implements GatewayHost {

@@ -89,9 +89,9 @@ public final class Replica {
             context.environment().getPartitionMapper(),
             context.environment().getMinParallelWriteCount());
     this.timeline = new StoredTimeline(context);
-    this.snapshotGate = new SnapshotGate(context, peers, divergence);
     this.fetcher = new StateFetcher(context, peers);
     this.scrubSchedule = new ScrubSchedule(context, this::handleScrubReport);
+    this.snapshotGate = new SnapshotGate(context, peers, divergence, scrubSchedule::requestFullPass);
     this.incidents = new IncidentReporter(context, this::submitCommand);
     this.acknowledgePacer = new TokenBucket(ACKNOWLEDGE_INTERVAL_NANOS, 4, context.readNanos());
     this.acknowledgeTask =
@@ -153,6 +153,11 @@ public final class Replica {
     } else {
       snapshotGate.holdSnapshot(getApplied(), logIndex, future);
     }
+  }
+
+  /** Thread-safe, but the result is confined to the snapshot thread. */
+  SnapshotEncoder getSnapshotEncoder() {
+    return snapshotGate.getEncoder();
   }
 
   public int getLeaderId() {

@@ -41,6 +41,10 @@ final class ScrubSchedule {
             + context.random().nextLong(FULL_PASS_INTERVAL_NANOS / 2, FULL_PASS_INTERVAL_NANOS);
   }
 
+  void requestFullPass() {
+    nextFullPassNanos = context.readNanos();
+  }
+
   /** Discards the report of a pass in progress, because the state was replaced. */
   void discardPass() {
     stateGeneration++;

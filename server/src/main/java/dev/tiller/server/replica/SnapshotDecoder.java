@@ -1,19 +1,31 @@
 package dev.tiller.server.replica;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import dev.tiller.core.state.RandomAccessBytes;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.core.state.snapshot.ChunkFile;
 import dev.tiller.core.state.snapshot.Snapshot;
 import dev.tiller.core.state.snapshot.SnapshotReader;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
+import dev.tiller.server.log.storage.MappedSnapshot;
 import java.io.IOException;
+import java.util.List;
 
 /** Parses one snapshot for a {@link Replica}. */
 public final class SnapshotDecoder implements SnapshotParser {
   private final Replica replica;
+  private final ListMapper mapper;
+  private final Supplier<Optional<LoadedSnapshot>> preloaded;
   private final SnapshotReader reader;
 
-  public SnapshotDecoder(Replica replica, ListMapper mapper) {
+  /** {@code preloaded} may block, and may supply another snapshot than the one to parse. */
+  public SnapshotDecoder(
+      Replica replica, ListMapper mapper, Supplier<Optional<LoadedSnapshot>> preloaded) {
     this.replica = replica;
+    this.mapper = mapper;
+    this.preloaded = preloaded;
     reader = new SnapshotReader(mapper);
   }
 
@@ -25,6 +37,19 @@ public final class SnapshotDecoder implements SnapshotParser {
   @Override
   public Runnable finishSnapshot() throws IOException {
     Snapshot snapshot = reader.finishSnapshot();
+    return () -> replica.installSnapshot(snapshot);
+  }
+
+  @Override
+  public Runnable parseStoredSnapshot(MappedSnapshot mapped) throws IOException {
+    LoadedSnapshot loaded = preloaded.get().orElse(null);
+    if (loaded != null && loaded.stored().equals(mapped.stored())) {
+      mapped.files().forEach(RandomAccessBytes::close);
+    } else {
+      loaded = LoadedSnapshot.load(mapped, mapper);
+    }
+    replica.getSnapshotEncoder().adoptLoadedSnapshot(loaded);
+    Snapshot snapshot = loaded.snapshot();
     return () -> replica.installSnapshot(snapshot);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tiller.server.replica;
 
+import dev.tiller.core.state.snapshot.DamagedStateException;
+import dev.tiller.server.log.storage.SnapshotOutput;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.snapshot.Snapshot;
 import dev.tiller.server.config.Timeouts;
@@ -21,13 +23,20 @@ final class SnapshotGate {
   private final NodeContext context;
   private final PeerTable peers;
   private final DivergenceDetector divergence;
+  private final Runnable onDamage;
   private final SnapshotEncoder encoder = new SnapshotEncoder();
   private @Nullable Capture capture;
 
-  SnapshotGate(NodeContext context, PeerTable peers, DivergenceDetector divergence) {
+  /** {@code onDamage} runs on the replica's thread, if a snapshot finds the state damaged. */
+  SnapshotGate(NodeContext context, PeerTable peers, DivergenceDetector divergence, Runnable onDamage) {
+    this.onDamage = onDamage;
     this.context = context;
     this.peers = peers;
     this.divergence = divergence;
+  }
+
+  SnapshotEncoder getEncoder() {
+    return encoder;
   }
 
   /**
@@ -57,9 +66,19 @@ final class SnapshotGate {
     if (isConfirmed(held.index())) {
       capture = null;
       ListMapper mapper = chooseMapper(held.index());
-      held.future().complete(output -> encoder.writeSnapshot(held.snapshot(), output, mapper));
+      held.future().complete(output -> writeSnapshot(held.snapshot(), output, mapper));
     } else if (context.readNanos() - held.nanos() >= Timeouts.CONFIRMATION_NANOS) {
       abandonSnapshot("no majority has confirmed the digest at index=" + held.index());
+    }
+  }
+
+  private void writeSnapshot(Snapshot snapshot, SnapshotOutput output, ListMapper mapper)
+      throws IOException {
+    try {
+      encoder.writeSnapshot(snapshot, output, mapper);
+    } catch (DamagedStateException e) {
+      context.runOnReplica(onDamage);
+      throw e;
     }
   }
 

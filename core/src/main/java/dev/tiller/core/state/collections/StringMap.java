@@ -1,5 +1,6 @@
 package dev.tiller.core.state.collections;
 
+import java.util.List;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -57,6 +58,12 @@ public final class StringMap<V> {
   /** Returns a map that has {@code value} under {@code key}, or nothing if that is null. */
   public StringMap<V> with(String key, @Nullable V value) {
     return new StringMap<>(entries.with(key, value == null ? null : new Entry<>(key, value)));
+  }
+
+  /** Returns the union of {@code partitions}, each of which has only the keys of its index. */
+  public static <V> StringMap<V> joinPartitions(List<StringMap<V>> partitions) {
+    return new StringMap<>(
+        HashTrie.joinPartitions(partitions.stream().map(partition -> partition.entries).toList()));
   }
 
   /** Returns a view. Its order depends only on the keys. */

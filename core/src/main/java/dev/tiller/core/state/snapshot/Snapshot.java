@@ -32,24 +32,19 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** "TILLERSN" in little-endian order. */
   static final long MAGIC = 0x4e5352454c4c4954L;
 
-  /** Has its content before its header, as a sequence of changes. */
+  /** Has its content before its header, as a sequence of changes. Only 0.3.0 writes it. */
   static final int INCREMENTAL_VERSION = 3;
 
   /** Has the layout of version 2, whose readers know no record of feature level 3. */
   private static final int LEVEL_3_VERSION = 4;
 
   /** The same for a state of feature level 4, which 0.3.0 must not restore. */
-  static final int LEVEL_4_VERSION = 5;
+  private static final int LEVEL_4_VERSION = 5;
+
+  /** Repeats the layout of version 5, in rounds. Each but the last has only changes. */
+  static final int ROUNDS_VERSION = 6;
 
   static final int BUFFER_BYTES = 64 * 1024;
-  private static final int RECORDS_PER_TRANSACTION = 1024;
-  private static final int JOBS_PER_GROUP = 512;
-
-  /** Leaves the other processors of a server to its requests. */
-  private static final int MAX_PARALLEL_GROUP_COUNT = 4;
-
-  /** Serialized transactions, and their records' share of the digest. */
-  private record EncodedGroup(List<byte[]> messages, long digest) {}
 
   /**
    * Writes the snapshot.
@@ -66,17 +61,24 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     output.writeMagic();
     output.writeMessage(
         createHeader(FeatureLevels.hasLevel4(state) ? LEVEL_4_VERSION : LEVEL_3_VERSION));
-    var _ = ContentCheckpoint.NONE.writeChanges(state, output);
-    output.writeMessage(ContentList.getDefaultInstance());
-    writeTransactions(output, mapper);
+    var changes = new ChangeWriter(SnapshotCheckpoint.NONE, state, output, mapper);
+    var _ = changes.writeContents();
+    long digest = writeOtherRecords(output);
+    finishSnapshot(output, digest + changes.writeJobsAndKeys().getDigest());
   }
 
-  /** Writes what follows {@link ContentCheckpoint#appendChanges}, and throws like writeTo. */
-  public void writeRecords(OutputStream stream, ListMapper mapper) throws IOException {
+  /** Writes what follows the rounds of {@code checkpoint}, and throws like writeTo. */
+  public void writeLastRound(SnapshotCheckpoint checkpoint, OutputStream stream) throws IOException {
     var output = new MessageWriter(stream);
-    output.writeMessage(ContentList.getDefaultInstance());
-    output.writeMessage(createHeader(INCREMENTAL_VERSION));
-    writeTransactions(output, mapper);
+    output.writeMessage(createHeader(ROUNDS_VERSION));
+    output.endSection();
+    finishSnapshot(output, checkpoint.getDigest() + writeOtherRecords(output));
+  }
+
+  private void finishSnapshot(MessageWriter output, long digest) throws IOException {
+    checkDigest(digest, state.digest);
+    output.endSection();
+    output.finishStream();
   }
 
   private SnapshotHeader createHeader(int formatVersion) {
@@ -91,7 +93,11 @@ public record Snapshot(ClusterState state, long appliedIndex) {
         .build();
   }
 
-  private void writeTransactions(MessageWriter output, ListMapper mapper) throws IOException {
+  /**
+   * Writes every record that is not in a {@link SnapshotCheckpoint}, and returns their share of the
+   * digest. A new kind of record needs only to be added here.
+   */
+  private long writeOtherRecords(MessageWriter output) throws IOException {
     long digest = Digests.hashClusterRecords(state);
     output.writeMessage(
         startTransaction()
@@ -119,63 +125,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
               .setRenewalSequence(state.getRenewalSequence(worker.id()))
               .build());
     }
-    digest +=
-        writeGroups(
-            output,
-            mapper,
-            Iterables.partition(state.getJobs(), JOBS_PER_GROUP),
-            Snapshot::encodeJobs);
-    for (IdempotencyGeneration generation :
-        List.of(state.previousGeneration, state.currentGeneration)) {
-      output.writeMessage(startTransaction().setRotateIdempotencyRecords(true).build());
-      digest +=
-          writeGroups(
-              output,
-              mapper,
-              Iterables.partition(generation.records(), RECORDS_PER_TRANSACTION),
-              Snapshot::encodeIdempotencyRecords);
-    }
-    checkDigest(digest, state.digest);
-    output.writeMessage(Transaction.getDefaultInstance());
-    output.finishStream();
-  }
-
-  /** Returns the sum of the digests of {@code groups}. */
-  private static <T> long writeGroups(
-      MessageWriter output, ListMapper mapper, Iterable<T> groups, Function<T, EncodedGroup> encode)
-      throws IOException {
-    long digest = 0;
-    for (List<T> batch : Iterables.partition(groups, MAX_PARALLEL_GROUP_COUNT)) {
-      for (EncodedGroup group : mapper.mapAll(batch, encode)) {
-        digest += group.digest();
-        for (byte[] message : group.messages()) {
-          output.writeMessage(message);
-        }
-      }
-    }
     return digest;
-  }
-
-  private static EncodedGroup encodeJobs(List<JobState> jobs) {
-    List<byte[]> messages = new ArrayList<>(jobs.size());
-    long digest = 0;
-    for (JobState job : jobs) {
-      digest += Digests.hashJob(job);
-      JobWrite.Builder write =
-          JobWrite.newBuilder()
-              .setName(job.name())
-              .setJob(job.record())
-              .addAllPutVersions(job.versions())
-              .addAllPutSlots(job.slots().toList());
-      messages.add(startTransaction().addJobWrites(write).build().toByteArray());
-    }
-    return new EncodedGroup(messages, digest);
-  }
-
-  private static EncodedGroup encodeIdempotencyRecords(List<IdempotencyRecord> records) {
-    return new EncodedGroup(
-        List.of(startTransaction().addAllIdempotencyRecords(records).build().toByteArray()),
-        records.stream().mapToLong(Digests::hashIdempotencyRecord).sum());
   }
 
   private void writeAuditLog(MessageWriter output) throws IOException {
@@ -200,19 +150,13 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     return reader.finishSnapshot();
   }
 
-  static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
-  }
-
-  private static Transaction.Builder startTransaction() {
+  static Transaction.Builder startTransaction() {
     return Transaction.newBuilder().setRepair(true);
   }
 
   static void checkDigest(long actual, long expected) throws IOException {
     if (actual != expected) {
-      throw new IOException(
+      throw new DamagedStateException(
           "the snapshot's records have digest=%x, expected=%x".formatted(actual, expected));
     }
   }

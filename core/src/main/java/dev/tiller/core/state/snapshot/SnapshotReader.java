@@ -1,45 +1,28 @@
 package dev.tiller.core.state.snapshot;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.model.JobWrite;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.ContentChange;
-import dev.tiller.core.state.Digests;
-import dev.tiller.core.state.IdempotencyGeneration;
-import dev.tiller.core.state.JobChecksum;
-import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.JobSummary;
-import dev.tiller.core.state.StateBudget;
-import dev.tiller.core.state.VolumeIndex;
-import dev.tiller.core.state.apply.PendingHashes;
+import dev.tiller.core.state.JobLinks;
+import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.core.state.apply.TransactionApplier;
-import dev.tiller.core.state.apply.VersionWriter;
-import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.SlotLists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a state from a snapshot, as its bytes arrive. Messages are decoded and hashed in batches,
- * possibly on many threads, and then added in order. See journal/snapshot-load.md.
+ * Builds a state from a snapshot of any format. It first sorts the messages by their kind, and then
+ * builds contents, jobs and idempotency records by partition. Any other record is applied as a
+ * transaction, and needs no code here. See journal/snapshot-rounds.md.
  */
 public final class SnapshotReader {
   private static final int BATCH_BYTES = 2 << 20;
-
-  /** A transaction, or in place of its only write a finished job. */
-  private sealed interface Part {}
-
-  private record OtherRecords(Transaction transaction) implements Part {}
-
-  private record DecodedJob(JobState job, VersionWriter versions) implements Part {}
 
   /** An empty message ends the contents and the records. */
   private enum Section {
@@ -51,174 +34,187 @@ public final class SnapshotReader {
     END
   }
 
-  private final MessageBuffer buffer = new MessageBuffer();
   private final ListMapper mapper;
   private final ContentLoader contents;
-  // Without workers, a job's write edits no slot list. Building each list once is much faster.
-  private final List<Transaction> workerTransactions = new ArrayList<>();
-  private List<Part> decodedParts = List.of();
+  private final List<StoredMessage> jobMessages = new ArrayList<>();
+  private final List<StoredMessage> workerMessages = new ArrayList<>();
+  private final List<StoredMessage> otherMessages = new ArrayList<>();
+  private List<StoredMessage> previousKeyMessages = new ArrayList<>();
+  private List<StoredMessage> currentKeyMessages = new ArrayList<>();
+  private ByteString pendingBytes = ByteString.EMPTY;
+  private int nextBatchBytes = BATCH_BYTES;
+  private boolean hasMagic;
   private Section section = Section.HEADER;
   private SnapshotHeader header = SnapshotHeader.getDefaultInstance();
-  private ClusterState state = new ClusterState(ClusterState.EMPTY);
+  private @Nullable SnapshotCheckpoint checkpoint;
 
   public SnapshotReader(ListMapper mapper) {
     this.mapper = mapper;
-    state.jobs = state.jobs.createEditable();
     contents = new ContentLoader(mapper);
   }
 
-  /** Throws if the snapshot is damaged or of a newer format. The reader is then unusable. */
+  /**
+   * Adds the next bytes of a stream, which must not change afterwards. Throws if the snapshot is
+   * damaged or of a newer format. The reader is then unusable.
+   */
   public void addBytes(ByteString bytes) throws IOException {
-    buffer.addBytes(bytes);
-    if (buffer.getByteCount() >= BATCH_BYTES) {
-      readMessages();
+    pendingBytes = pendingBytes.concat(bytes);
+    if (pendingBytes.size() >= nextBatchBytes) {
+      scanPendingBytes();
+    }
+  }
+
+  /** Like {@link #addBytes}, for whole messages. The state will refer to the chunks in the file. */
+  public void addFile(ChunkFile file) throws IOException {
+    if (scanMessages(file.getBytes(), file) < file.getBytes().getSize()) {
+      throw new IOException("a file of the snapshot is truncated in section=" + section);
     }
   }
 
   /** Throws like {@link #addBytes}, and also if the snapshot is truncated. */
   public Snapshot finishSnapshot() throws IOException {
-    readMessages();
+    scanPendingBytes();
     if (section != Section.END) {
       throw new IOException("the snapshot is truncated in section=" + section);
     }
-    return buildSnapshot();
-  }
-
-  private void readMessages() throws IOException {
-    List<ByteString> messages = buffer.takeMessages();
     try {
-      for (int index = 0; index < messages.size(); ) {
-        index += readSection(messages.subList(index, messages.size()));
-      }
+      return new Snapshot(buildState(), header.getAppliedIndex());
     } catch (RuntimeException exception) {
-      throw new IOException("the snapshot holds an invalid record", exception);
+      throw describeFailure(exception);
     }
   }
 
-  /** Returns how many of {@code messages} belong to the current section. */
-  private int readSection(List<ByteString> messages) throws IOException {
-    if (section == Section.END) {
-      throw new IOException("the snapshot has messages after its end");
-    }
-    if (section == Section.HEADER || section == Section.SECOND_HEADER) {
-      readHeader(messages.getFirst());
-      return 1;
-    }
-    List<ByteString> batch = messages.stream().takeWhile(bytes -> !bytes.isEmpty()).toList();
-    if (section == Section.CONTENTS) {
-      contents.addMessages(batch);
-    } else {
-      addRecords(batch);
-    }
-    if (batch.size() == messages.size()) {
-      return batch.size();
-    }
-    if (section == Section.RECORDS) {
-      insertParts(decodedParts);
-      workerTransactions.forEach(this::applyTransaction);
-      section = Section.END;
-    } else {
-      state.contents = contents.buildStore();
-      boolean isIncremental = header.getFormatVersion() == Snapshot.INCREMENTAL_VERSION;
-      section = isIncremental ? Section.SECOND_HEADER : Section.RECORDS;
-    }
-    return batch.size() + 1;
+  /** Returns what the partial rounds of the finished snapshot hold, or null if it has none. */
+  public @Nullable SnapshotCheckpoint getCheckpoint() {
+    return checkpoint;
   }
 
-  private void readHeader(ByteString bytes) throws IOException {
-    header = SnapshotHeader.parseFrom(bytes);
+  private void scanPendingBytes() throws IOException {
+    byte[] batch = pendingBytes.toByteArray();
+    int endOffset = (int) scanMessages(RandomAccessBytes.wrap(batch), null);
+    pendingBytes = ByteString.copyFrom(batch, endOffset, batch.length - endOffset);
+    nextBatchBytes = BATCH_BYTES + 2 * pendingBytes.size();
+  }
+
+  /** Returns the offset after the last complete message. */
+  private long scanMessages(RandomAccessBytes bytes, @Nullable ChunkFile file) throws IOException {
+    List<StoredMessage> messages = new ArrayList<>();
+    long startOffset = hasMagic ? 0 : StoredMessage.skipMagic(bytes);
+    hasMagic = true;
+    long endOffset = StoredMessage.scanMessages(bytes, startOffset, messages);
+    List<StoredMessage> contentMessages = new ArrayList<>();
+    try {
+      for (StoredMessage message : messages) {
+        if (section == Section.END) {
+          throw new IOException("the snapshot has messages after its end");
+        } else if (section == Section.HEADER || section == Section.SECOND_HEADER) {
+          readHeader(message);
+        } else if (message.length() == 0) {
+          endSection(message);
+        } else if (section == Section.CONTENTS) {
+          contentMessages.add(message);
+        } else {
+          addRecords(message);
+        }
+      }
+      contents.addMessages(contentMessages, file);
+    } catch (RuntimeException exception) {
+      throw describeFailure(exception);
+    }
+    return endOffset;
+  }
+
+  private static IOException describeFailure(RuntimeException exception) {
+    return exception instanceof UncheckedIOException unchecked
+        ? unchecked.getCause()
+        : new IOException("the snapshot holds an invalid record", exception);
+  }
+
+  private void readHeader(StoredMessage message) throws IOException {
+    header = new StoredMessage.Reader().parseMessage(message, SnapshotHeader.parser());
     int version = header.getFormatVersion();
-    if (version < 1 || version > Snapshot.LEVEL_4_VERSION) {
+    if (version < 1 || version > Snapshot.ROUNDS_VERSION) {
       throw new IOException(
           "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
-              .formatted(version, Snapshot.LEVEL_4_VERSION));
+              .formatted(version, Snapshot.ROUNDS_VERSION));
     }
     section = section == Section.HEADER && version > 1 ? Section.CONTENTS : Section.RECORDS;
   }
 
-  /** Decodes {@code messages} while the previous batch is inserted. */
-  private void addRecords(List<ByteString> messages) {
-    List<Part> previousParts = decodedParts;
-    mapper.runAll(
-        () -> insertParts(previousParts),
-        () -> decodedParts = mapper.mapAll(messages, SnapshotReader::decodePart));
+  private void endSection(StoredMessage message) {
+    var _ = new StoredMessage.Reader().readBytes(message);
+    if (section == Section.RECORDS) {
+      section = header.getIsPartial() ? Section.HEADER : Section.END;
+    } else {
+      boolean isIncremental = header.getFormatVersion() == Snapshot.INCREMENTAL_VERSION;
+      section = isIncremental ? Section.SECOND_HEADER : Section.RECORDS;
+    }
   }
 
-  private void insertParts(List<Part> parts) {
-    for (Part part : parts) {
-      switch (part) {
-        case DecodedJob decoded -> addJob(decoded);
-        case OtherRecords(Transaction transaction) when transaction.getPutWorkersCount() > 0 ->
-            workerTransactions.add(transaction);
-        case OtherRecords(Transaction transaction) -> applyTransaction(transaction);
+  private void addRecords(StoredMessage message) {
+    switch (message.firstTag() >> 3) {
+      case Transaction.JOB_WRITES_FIELD_NUMBER -> jobMessages.add(message);
+      case Transaction.PUT_WORKERS_FIELD_NUMBER -> workerMessages.add(message);
+      case Transaction.IDEMPOTENCY_RECORDS_FIELD_NUMBER -> currentKeyMessages.add(message);
+      case Transaction.ROTATE_IDEMPOTENCY_RECORDS_FIELD_NUMBER -> {
+        previousKeyMessages.forEach(new StoredMessage.Reader()::readBytes);
+        previousKeyMessages = currentKeyMessages;
+        currentKeyMessages = Lists.newArrayList(message);
+      }
+      default -> otherMessages.add(message);
+    }
+  }
+
+  private ClusterState buildState() throws IOException {
+    ClusterState base = applyTransactions(ClusterState.EMPTY, otherMessages);
+    List<JobLoader> partitions = new ArrayList<>();
+    ClusterState[] withWorkers = {base};
+    var loaded = new ClusterState(base);
+    boolean packsVersions = header.getFormatVersion() == 1;
+    mapper.runAll(
+        () -> withWorkers[0] = applyTransactions(base, workerMessages),
+        () -> partitions.addAll(JobLoader.loadPartitions(base, jobMessages, packsVersions, mapper)),
+        () -> loaded.contents = contents.buildStore(),
+        () -> loadKeys(loaded));
+    var state = new ClusterState(withWorkers[0]);
+    List<ClusterState> forks = partitions.stream().map(partition -> partition.fork).toList();
+    state.joinJobs(base, forks);
+    long jobDigest = state.digest - withWorkers[0].digest;
+    state.jobLinks = JobLinks.joinPartitions(Lists.transform(forks, fork -> fork.jobLinks));
+    state.contents = loaded.contents;
+    for (JobLoader partition : partitions) {
+      for (var change : partition.contentChanges) {
+        state.contents = state.contents.applyChange(change);
       }
     }
-  }
-
-  private void addJob(DecodedJob decoded) {
-    JobState job = decoded.job();
-    state.digest += job.checksum().getTotal();
-    StateBudget.chargeVersions(
-        state, job.name(), decoded.versions().addedChargeBytes, List.of(), job.versions());
-    if (header.getFormatVersion() == 1) {
-      state.contents =
-          state.contents.applyChange(
-              ContentChange.compareVersions(
-                  List.of(), job.versions(), decoded.versions().contents));
-    }
-    state.replaceJob(null, job, true);
-    job.slots().forEach(slot -> state.countSlot(null, slot));
-  }
-
-  private void applyTransaction(Transaction transaction) {
-    state = TransactionApplier.applyTransaction(state, transaction, header.getHead().getSequence());
-    if (transaction.getRotateIdempotencyRecords()) {
-      state.currentGeneration =
-          new IdempotencyGeneration(0, state.currentGeneration.records().createEditable(), 0, 0);
-    }
-  }
-
-  private Snapshot buildSnapshot() throws IOException {
+    state.previousGeneration = loaded.previousGeneration;
+    state.currentGeneration = loaded.currentGeneration;
+    state.digest += state.previousGeneration.digest() + state.currentGeneration.digest();
     Snapshot.checkDigest(state.digest, header.getDigest());
-    state.jobs = state.jobs.freeze();
     state.lastTaskId = header.getLastTaskId();
-    state.previousGeneration =
-        state.previousGeneration.freeze(header.getPreviousGenerationSequence());
-    state.currentGeneration = state.currentGeneration.freeze(header.getCurrentGenerationSequence());
-    return new Snapshot(
-        SlotLists.rebuildSlotLists(state, mapper).withHead(header.getHead()),
-        header.getAppliedIndex());
+    if (header.getFormatVersion() == Snapshot.ROUNDS_VERSION) {
+      long jobBytes = partitions.stream().mapToLong(partition -> partition.byteCount).sum();
+      checkpoint = new SnapshotCheckpoint(state, jobDigest, jobBytes);
+    }
+    return SlotLists.rebuildSlotLists(state, mapper).withHead(header.getHead());
   }
 
-  private static Part decodePart(ByteString bytes) {
-    Transaction transaction;
-    try {
-      transaction = Transaction.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException exception) {
-      throw new UncheckedIOException(exception);
+  private void loadKeys(ClusterState state) {
+    state.previousGeneration =
+        KeyLoader.loadGeneration(
+            previousKeyMessages, header.getPreviousGenerationSequence(), mapper);
+    state.currentGeneration =
+        KeyLoader.loadGeneration(currentKeyMessages, header.getCurrentGenerationSequence(), mapper);
+  }
+
+  private ClusterState applyTransactions(ClusterState base, List<StoredMessage> messages) {
+    var reader = new StoredMessage.Reader();
+    ClusterState state = base;
+    for (StoredMessage message : messages) {
+      Transaction transaction = reader.parseMessage(message, Transaction.parser());
+      state =
+          TransactionApplier.applyTransaction(state, transaction, header.getHead().getSequence());
     }
-    if (transaction.getJobWritesCount() != 1) {
-      return new OtherRecords(transaction);
-    }
-    JobWrite write = transaction.getJobWrites(0);
-    long nameHash = Digests.hashName(write.getName());
-    var hashes = new PendingHashes();
-    VersionWriter writer = new VersionWriter(nameHash, List.of(), hashes);
-    List<JobVersion> versions = writer.writeVersions(write);
-    long definitionSum =
-        writer.addedDigest
-            + hashes.computeSum()
-            + Digests.hashRecord(nameHash + Digests.JOB_SEED, write.getJob());
-    IntTrie<Slot> slots = IntTrie.copyOfSorted(write.getPutSlotsList(), Slot::getIndex);
-    return new DecodedJob(
-        new JobState(
-            write.getName(),
-            write.getJob(),
-            versions,
-            slots,
-            JobSummary.countSlots(slots),
-            VolumeIndex.indexSlots(slots),
-            new JobChecksum(definitionSum, Digests.hashSlots(write.getName(), slots))),
-        writer);
+    return state;
   }
 }

@@ -1,35 +1,37 @@
 package dev.tiller.core.state.snapshot;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.SnapshotHeader;
+import dev.tiller.core.state.RandomAccessBytes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Checks a serialized {@link Snapshot} without the memory that its state would take. */
+/** Checks a backup without the memory that its state would take. */
 public final class SnapshotVerifier {
   private SnapshotVerifier() {}
 
   /** Throws if {@code bytes} is truncated, fails a checksum or is not a snapshot. */
   public static void verifySnapshot(byte[] bytes) throws IOException {
-    var buffer = new MessageBuffer();
-    boolean hasHeader = false;
-    // An empty message ends each section. Format version 1 has no section of contents.
-    int remainingSectionCount = 1;
-    for (int offset = 0; offset < bytes.length; ) {
-      int length = Math.min(Snapshot.BUFFER_BYTES, bytes.length - offset);
-      buffer.addBytes(UnsafeByteOperations.unsafeWrap(bytes, offset, length));
-      offset += length;
-      for (ByteString message : buffer.takeMessages()) {
-        if (!hasHeader) {
-          hasHeader = true;
-          remainingSectionCount = SnapshotHeader.parseFrom(message).getFormatVersion() > 1 ? 2 : 1;
-        } else if (message.isEmpty()) {
-          remainingSectionCount--;
-        }
+    RandomAccessBytes source = RandomAccessBytes.wrap(bytes);
+    List<StoredMessage> messages = new ArrayList<>();
+    long endOffset = StoredMessage.scanMessages(source, StoredMessage.skipMagic(source), messages);
+    var reader = new StoredMessage.Reader();
+    try {
+      messages.forEach(reader::readBytes);
+      // An empty message ends each section. Format version 1 has no section of contents.
+      if (messages.isEmpty()
+          || endOffset < bytes.length
+          || messages.stream().filter(message -> message.length() == 0).count()
+              != countSections(reader.parseMessage(messages.getFirst(), SnapshotHeader.parser()))) {
+        throw new IOException("the snapshot is truncated after %d bytes".formatted(bytes.length));
       }
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     }
-    if (remainingSectionCount != 0 || buffer.getByteCount() > 0) {
-      throw new IOException("the snapshot is truncated after %d bytes".formatted(bytes.length));
-    }
+  }
+
+  private static int countSections(SnapshotHeader header) {
+    return header.getFormatVersion() > 1 ? 2 : 1;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.server.log.driver;
 
+import dev.tiller.server.log.storage.MappedSnapshot;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
@@ -159,5 +160,8 @@ public interface ReplicatedLog {
 
     /** The result replaces the listener's state, in order with its other calls. */
     Runnable finishSnapshot() throws IOException;
+
+    /** Replaces both other calls, on the thread that writes snapshots. It may keep the mappings. */
+    Runnable parseStoredSnapshot(MappedSnapshot stored) throws IOException;
   }
 }

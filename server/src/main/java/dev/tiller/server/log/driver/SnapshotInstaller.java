@@ -2,6 +2,7 @@ package dev.tiller.server.log.driver;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tiller.server.log.storage.MappedSnapshot;
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.model.Peer;
@@ -222,23 +223,18 @@ final class SnapshotInstaller {
     StoredSnapshot snapshot = store.getLatest();
     long startNanos = context.readNanos();
     SnapshotParser parser = context.feed.getListener().createSnapshotParser();
-    long offset = 0;
-    while (!cancellation.get()) {
-      // A failed read ends the session, so that the files are verified and loaded again.
-      ByteString bytes = store.readBody(snapshot, offset);
-      offset += bytes.size();
-      try {
-        parser.addBytes(bytes);
-        if (bytes.isEmpty()) {
-          Runnable installation = parser.finishSnapshot();
-          return () -> deliverSnapshot(snapshot.getIndex(), installation, cancellation, startNanos);
-        }
-      } catch (IOException e) {
-        logger.error("cannot load the snapshot at index={}", snapshot.getIndex(), e);
-        store.preserveLatest();
-        return () -> loadFailure = String.valueOf(e.getMessage());
-      }
+    if (cancellation.get()) {
+      return () -> {};
     }
-    return () -> {};
+    // A failure here ends the session, so that the files are verified and loaded again.
+    MappedSnapshot body = store.mapBody(snapshot);
+    try {
+      Runnable installation = parser.parseStoredSnapshot(body);
+      return () -> deliverSnapshot(snapshot.getIndex(), installation, cancellation, startNanos);
+    } catch (IOException e) {
+      logger.error("cannot load the snapshot at index={}", snapshot.getIndex(), e);
+      store.preserveLatest();
+      return () -> loadFailure = String.valueOf(e.getMessage());
+    }
   }
 }

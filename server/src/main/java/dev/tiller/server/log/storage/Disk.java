@@ -1,5 +1,6 @@
 package dev.tiller.server.log.storage;
 
+import dev.tiller.core.state.RandomAccessBytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +25,9 @@ public interface Disk {
 
     /** Reads exactly the remaining bytes of {@code buffer}, or throws. */
     void fillBuffer(long offset, ByteBuffer buffer) throws IOException;
+
+    /** Maps a range within the file. It stays readable after the file is closed or deleted. */
+    RandomAccessBytes mapBytes(long offset, long length) throws IOException;
 
     /** Consumes all of {@code bytes}. */
     void writeBytes(long offset, ByteBuffer bytes) throws IOException;

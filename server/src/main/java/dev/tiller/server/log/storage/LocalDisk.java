@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tiller.core.state.RandomAccessBytes;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.tiller.protocol.tls.FileSync;
@@ -218,6 +219,11 @@ public final class LocalDisk implements Disk {
       } catch (IOException e) {
         throw new UnreadableFileException(name, e);
       }
+    }
+
+    @Override
+    public RandomAccessBytes mapBytes(long offset, long length) throws IOException {
+      return new MappedFile(channel, offset, length);
     }
 
     @Override

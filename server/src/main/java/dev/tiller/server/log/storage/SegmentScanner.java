@@ -23,7 +23,7 @@ final class SegmentScanner {
   private final long snapshotIndex;
   private final DetachedSegments detachedSegments;
   private final List<Segment> segments = new ArrayList<>();
-  // Reused, because an array of a segment's size is allocated in the old generation.
+  // Direct, because a read into the heap would copy the bytes twice.
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private String damage = "";
   private long lastNonEmptyNumber;
@@ -70,7 +70,7 @@ final class SegmentScanner {
 
   private ByteBuffer resetBuffer(int byteCount) {
     if (buffer.capacity() < byteCount) {
-      buffer = ByteBuffer.allocate(byteCount);
+      buffer = ByteBuffer.allocateDirect(byteCount);
     }
     return buffer.clear().limit(byteCount);
   }

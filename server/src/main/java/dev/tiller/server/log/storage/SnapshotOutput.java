@@ -2,6 +2,7 @@ package dev.tiller.server.log.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tiller.core.state.RandomAccessBytes;
 import com.google.common.primitives.Ints;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.log.model.SnapshotPart;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * bytes of the snapshot's own file. Closing the stream has no effect.
  */
 public final class SnapshotOutput extends OutputStream {
+  /** Runs on the thread that has written the snapshot. */
+  public interface Action {
+    void run() throws IOException;
+  }
+
   private final DurableFiles directory;
   private final SnapshotInfo info;
   private final List<SnapshotPart> reusableParts;
@@ -30,6 +36,7 @@ public final class SnapshotOutput extends OutputStream {
   private @Nullable TemporaryFile partFile;
   private @Nullable OutputStream ownOutput;
   private int ownOffset;
+  private Action afterPublication = () -> {};
 
   SnapshotOutput(DurableFiles directory, SnapshotInfo info, List<SnapshotPart> reusableParts)
       throws IOException {
@@ -73,6 +80,21 @@ public final class SnapshotOutput extends OutputStream {
               .build());
     }
     return List.copyOf(parts);
+  }
+
+  /** Runs {@code action} once the snapshot is durable, and has replaced the previous one. */
+  public void runAfterPublication(Action action) {
+    afterPublication = action;
+  }
+
+  Action getAfterPublication() {
+    return afterPublication;
+  }
+
+  /** Maps what {@link #writePart} has written. Call it after the publication. */
+  public RandomAccessBytes mapNewPart() throws IOException {
+    checkState(partFile != null, "the snapshot has no new part");
+    return StoredSnapshot.mapPart(directory.getDisk(), parts.getLast());
   }
 
   @Override

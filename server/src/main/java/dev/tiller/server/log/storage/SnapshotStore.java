@@ -1,5 +1,6 @@
 package dev.tiller.server.log.storage;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -64,7 +65,7 @@ public final class SnapshotStore {
     /** Verifies the copy, and makes it the latest snapshot. */
     public SnapshotInfo publishSnapshot() throws IOException {
       StoredSnapshot snapshot =
-          StoredSnapshot.verifyFiles(disk, file.getFile(), "the fetched snapshot", new CRC32C());
+          StoredSnapshot.verifyFiles(disk, file.getFile(), "the fetched snapshot", null);
       replaceLatest(snapshot, () -> file.publishAs(snapshot.getName()));
       return snapshot.info();
     }
@@ -94,10 +95,35 @@ public final class SnapshotStore {
     } finally {
       output.deleteUnpublishedFiles();
     }
+    try {
+      output.getAfterPublication().run();
+    } catch (IOException e) {
+      logger.warn("cannot map the snapshot, so its chunks stay where they are: {}", e.toString());
+    }
   }
 
   public Download beginDownload() throws IOException {
     return new Download(directory.createTemporaryFile(Target.SNAPSHOT));
+  }
+
+  /**
+   * Returns the newest snapshot of a directory that is not open yet, or null unless it has parts,
+   * whose random ids identify it. Changes nothing.
+   */
+  public static @Nullable MappedSnapshot mapUnverifiedSnapshot(Disk disk) throws IOException {
+    List<String> names =
+        disk.listFiles().stream().filter(name -> name.endsWith(StoredSnapshot.SUFFIX)).toList();
+    if (names.isEmpty()) {
+      return null;
+    }
+    try (Disk.File file = disk.openFile(names.getLast())) {
+      StoredSnapshot snapshot = StoredSnapshot.readHeader(file, names.getLast());
+      return snapshot.parts().isEmpty() ? null : snapshot.mapBody(disk);
+    }
+  }
+
+  public MappedSnapshot mapBody(StoredSnapshot snapshot) throws IOException {
+    return snapshot.mapBody(disk);
   }
 
   /** Reads the next bytes of the body, or none at its end. */
@@ -153,7 +179,7 @@ public final class SnapshotStore {
   void loadLatestSnapshot() throws IOException {
     List<String> names = directory.listFiles(StoredSnapshot.SUFFIX);
     if (!names.isEmpty()) {
-      latest = verifyFiles(names.getLast(), new CRC32C());
+      latest = verifyFiles(names.getLast(), null);
       deleteObsoleteFiles();
     }
   }
@@ -174,7 +200,7 @@ public final class SnapshotStore {
   private List<SnapshotPart> listReusableParts() {
     try {
       for (SnapshotPart part : latest.parts()) {
-        StoredSnapshot.verifyPart(disk, part, latest.getName(), new CRC32C());
+        StoredSnapshot.verifyPart(disk, part, latest.getName(), null);
       }
       return latest.parts();
     } catch (IOException e) {
@@ -210,7 +236,7 @@ public final class SnapshotStore {
     }
   }
 
-  private StoredSnapshot verifyFiles(String name, CRC32C bodyChecksum) throws IOException {
+  private StoredSnapshot verifyFiles(String name, @Nullable CRC32C bodyChecksum) throws IOException {
     try (Disk.File file = disk.openFile(name)) {
       return StoredSnapshot.verifyFiles(disk, file, name, bodyChecksum);
     }

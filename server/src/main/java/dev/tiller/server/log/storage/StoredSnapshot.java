@@ -1,5 +1,9 @@
 package dev.tiller.server.log.storage;
 
+import org.jspecify.annotations.Nullable;
+import dev.tiller.core.state.RandomAccessBytes;
+import java.io.EOFException;
+import java.util.ArrayList;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.log.model.SnapshotDescriptor;
 import dev.tiller.server.log.model.SnapshotPart;
@@ -20,6 +24,10 @@ public record StoredSnapshot(
   static final int BUFFER_BYTES = 64 << 10;
   static final StoredSnapshot NONE =
       new StoredSnapshot(SnapshotInfo.getDefaultInstance(), List.of(), 0, 0);
+
+  // A read into the heap would copy the bytes twice.
+  private static final ThreadLocal<ByteBuffer> READ_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(256 << 10));
 
   /** Returns 0 if there is no snapshot. */
   public long getIndex() {
@@ -74,25 +82,55 @@ public record StoredSnapshot(
     }
   }
 
+  MappedSnapshot mapBody(Disk disk) throws IOException {
+    List<RandomAccessBytes> files = new ArrayList<>();
+    for (SnapshotPart part : parts) {
+      files.add(mapPart(disk, part));
+    }
+    files.add(mapRange(disk, getName(), ownOffset, ownBytes));
+    return new MappedSnapshot(this, files);
+  }
+
+  static RandomAccessBytes mapPart(Disk disk, SnapshotPart part) throws IOException {
+    return mapRange(disk, getPartName(part), 0, part.getByteCount());
+  }
+
+  private static RandomAccessBytes mapRange(Disk disk, String name, long offset, long length)
+      throws IOException {
+    try (Disk.File file = disk.openFile(name)) {
+      // A mapping beyond the end would extend the file with zeros.
+      if (file.getSize() < offset + length) {
+        throw new EOFException("%s ends before offset %d".formatted(name, offset + length));
+      }
+      return file.mapBytes(offset, length);
+    }
+  }
+
   /**
    * Checks {@code file} and the parts that it names, and passes the body to {@code bodyChecksum}.
    *
    * @throws CorruptionException if one of them is damaged, or a part is missing
    */
-  static StoredSnapshot verifyFiles(Disk disk, Disk.File file, String name, CRC32C bodyChecksum)
+  static StoredSnapshot verifyFiles(Disk disk, Disk.File file, String name, @Nullable CRC32C bodyChecksum)
       throws IOException {
-    byte[] payload = FileHeader.SNAPSHOT_WITH_PARTS.readPayload(file, name);
-    SnapshotDescriptor descriptor = SnapshotDescriptor.parseFrom(payload);
-    for (SnapshotPart part : descriptor.getPartsList()) {
+    StoredSnapshot snapshot = readHeader(file, name);
+    for (SnapshotPart part : snapshot.parts) {
       verifyPart(disk, part, name, bodyChecksum);
     }
-    int ownOffset = FileHeader.computeSize(payload.length);
-    long checksumOffset = file.getSize() - Integer.BYTES;
-    if (checksumOffset < ownOffset
+    long checksumOffset = snapshot.ownOffset + snapshot.ownBytes;
+    if (snapshot.ownBytes < 0
         || file.readBytes(checksumOffset, Integer.BYTES).getInt()
-            != computeChecksum(file, ownOffset, checksumOffset, bodyChecksum)) {
+            != computeChecksum(file, snapshot.ownOffset, checksumOffset, bodyChecksum)) {
       throw new CorruptionException("%s fails its checksum".formatted(name));
     }
+    return snapshot;
+  }
+
+  static StoredSnapshot readHeader(Disk.File file, String name) throws IOException {
+    byte[] payload = FileHeader.SNAPSHOT_WITH_PARTS.readPayload(file, name);
+    SnapshotDescriptor descriptor = SnapshotDescriptor.parseFrom(payload);
+    int ownOffset = FileHeader.computeSize(payload.length);
+    long checksumOffset = file.getSize() - Integer.BYTES;
     SnapshotInfo info =
         SnapshotInfo.newBuilder()
             .setPosition(descriptor.getPosition())
@@ -106,7 +144,7 @@ public record StoredSnapshot(
         info, descriptor.getPartsList(), ownOffset, checksumOffset - ownOffset);
   }
 
-  static void verifyPart(Disk disk, SnapshotPart part, String snapshotName, CRC32C bodyChecksum)
+  static void verifyPart(Disk disk, SnapshotPart part, String snapshotName, @Nullable CRC32C bodyChecksum)
       throws IOException {
     String name = getPartName(part);
     try (Disk.File file = disk.openFile(name)) {
@@ -120,14 +158,16 @@ public record StoredSnapshot(
   }
 
   private static int computeChecksum(
-      Disk.File file, long startOffset, long endOffset, CRC32C bodyChecksum) throws IOException {
+      Disk.File file, long startOffset, long endOffset, @Nullable CRC32C bodyChecksum) throws IOException {
     var checksum = new CRC32C();
-    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, endOffset - startOffset));
-    for (long offset = startOffset; offset < endOffset; offset += BUFFER_BYTES) {
+    ByteBuffer buffer = READ_BUFFER.get();
+    for (long offset = startOffset; offset < endOffset; offset += buffer.capacity()) {
       file.fillBuffer(
-          offset, buffer.clear().limit((int) Math.min(BUFFER_BYTES, endOffset - offset)));
-      bodyChecksum.update(buffer.flip());
+          offset, buffer.clear().limit((int) Math.min(buffer.capacity(), endOffset - offset)));
       checksum.update(buffer.flip());
+      if (bodyChecksum != null) {
+        bodyChecksum.update(buffer.flip());
+      }
     }
     return (int) checksum.getValue();
   }

@@ -1,5 +1,7 @@
 package dev.tiller.server.log.driver;
 
+import dev.tiller.server.log.storage.MappedSnapshot;
+import dev.tiller.core.state.RandomAccessBytes;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
@@ -117,6 +119,17 @@ final class RecordingListener implements ReplicatedLog.Listener {
       @Override
       public Runnable finishSnapshot() throws IOException {
         return readSnapshot(body.newInput());
+      }
+
+      @Override
+      public Runnable parseStoredSnapshot(MappedSnapshot stored) throws IOException {
+        for (RandomAccessBytes file : stored.files()) {
+          byte[] bytes = new byte[(int) file.getSize()];
+          file.copyTo(0, bytes, bytes.length);
+          file.close();
+          addBytes(ByteString.copyFrom(bytes));
+        }
+        return finishSnapshot();
       }
     };
   }
