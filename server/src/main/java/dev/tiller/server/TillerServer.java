@@ -121,6 +121,7 @@ public final class TillerServer implements AutoCloseable {
   private final RaftLog log;
   private final ServerMetrics metrics;
   private final StartupPhases phases;
+  private final CompletableFuture<Void> preloadEnd;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable HttpApiServer httpServer;
   private boolean closed;
@@ -132,6 +133,10 @@ public final class TillerServer implements AutoCloseable {
     this.lock = lock;
     this.config = config;
     this.hooks = hooks;
+    LocalDisk disk = IncarnationFile.openDisk(config, hooks.getMarkDirectory());
+    disk.allowMarkInProcess();
+    var preload = SnapshotPreloader.startLoad(disk);
+    preloadEnd = preload.thenRun(() -> {});
     credentials = new ServerCredentials(config);
     credentials.renewIfDue(Instant.now());
     for (Component component : Component.values()) {
@@ -148,8 +153,7 @@ public final class TillerServer implements AutoCloseable {
     node = new ServerNode(self.getId(), environment, new SecureRandom().nextLong());
     network =
         new ServerNetwork(self, node, environment, credentials.getTlsContext(), workerTransport);
-    LocalDisk disk = IncarnationFile.openDisk(config, hooks.getMarkDirectory());
-    disk.allowMarkInProcess();
+    node.setPreloadedSnapshot(preload::join);
     logRunner =
         new LogRunner(
             new RaftLogOptions(
@@ -274,7 +278,6 @@ public final class TillerServer implements AutoCloseable {
     node.setStateListener(inputs::onStateChanged);
     inputThread.start();
     var workerTrust = new WorkerTrust(credentials::getAuthorities);
-    network.openWorkerListener(bindAddress, workerTrust, inputs);
     schedulePeriodically(
         () -> getExecutor(Component.BACKGROUND).execute(workerTrust::checkConnections),
         WorkerTrust.CHECK_INTERVAL);
@@ -308,6 +311,10 @@ public final class TillerServer implements AutoCloseable {
         () ->
             getExecutor(Component.BACKGROUND).execute(() -> credentials.renewIfDue(Instant.now())),
         CERTIFICATE_CHECK_INTERVAL);
+    // After a restart of all servers, the workers' handshakes would take the processors from the
+    // load, without which no worker can be served.
+    preloadEnd.join();
+    network.openWorkerListener(bindAddress, workerTrust, inputs);
     logger
         .atInfo()
         .addKeyValue("server", self.getId())

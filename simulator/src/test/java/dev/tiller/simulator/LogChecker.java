@@ -134,7 +134,8 @@ final class LogChecker {
           case HISTORY_FORKED -> log.isCut();
           case TRANSACTION_REJECTED -> false;
           case JOB_QUARANTINED -> damageInjected && !incident.getDetail().contains("Exception");
-          case REPLICA_RELOADED -> damageInjected || reloadingServerIds.contains(incident.getServerId());
+          case REPLICA_RELOADED ->
+              damageInjected || reloadingServerIds.contains(incident.getServerId());
           default -> damageInjected;
         };
     if (!expected) {

@@ -2,7 +2,6 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 
-import dev.tiller.server.log.storage.MappedSnapshot;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
@@ -15,6 +14,7 @@ import dev.tiller.server.log.driver.RaftLog;
 import dev.tiller.server.log.driver.RaftLogOptions;
 import dev.tiller.server.log.driver.ReplicatedLog;
 import dev.tiller.server.log.model.PeerFrame;
+import dev.tiller.server.log.storage.MappedSnapshot;
 import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.node.ServerNode;
 import java.io.IOException;

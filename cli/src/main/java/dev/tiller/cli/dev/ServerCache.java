@@ -96,9 +96,9 @@ public final class ServerCache {
       new LocalWorkers(cluster, directory, List.of()).startWorkers(0, WORKER_COUNT, TIMEOUT);
       var workload = new TrainingWorkload(client);
 
-      // Only the second process is recorded. It replays the log and fetches a snapshot.
-      cluster.killServer(RECORDED_SERVER_ID);
+      // Only the second process is recorded. It loads a snapshot, and merges the entries after it.
       workload.changeJobs();
+      cluster.killServer(RECORDED_SERVER_ID);
       cluster.startServer(RECORDED_SERVER_ID);
       cluster.waitUntilServing(TIMEOUT);
 

@@ -36,7 +36,8 @@ public record ContentChange(
       ContentId id = ContentId.of(content);
       if (addedIds.contains(id)) {
         Chunk chunk = Chunk.create(content, 0);
-        chunks.compute(id, (_, _) -> ContentId.hashData(chunk.data().readBytes()).equals(id) ? chunk : null);
+        chunks.compute(
+            id, (_, _) -> ContentId.hashData(chunk.data().readBytes()).equals(id) ? chunk : null);
       }
     }
     return new ContentChange(addedIds, removedIds, chunks);

@@ -1,7 +1,5 @@
 package dev.tiller.core.state;
 
-import java.io.IOError;
-import java.io.IOException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.Content;
@@ -10,11 +8,12 @@ import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.collections.HashTrie;
 import dev.tiller.core.state.collections.ListMapper;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.io.IOError;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * The chunks of all packed specs, each stored once for as long as a job refers to it. Immutable.

@@ -28,8 +28,8 @@ import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.ApplyComparison;
-import dev.tiller.core.state.snapshot.SnapshotCheckpoint;
 import dev.tiller.core.state.snapshot.Snapshot;
+import dev.tiller.core.state.snapshot.SnapshotCheckpoint;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -137,7 +137,10 @@ class StoredContentTest {
       if (random.nextInt(5) == 0) {
         fixture.stopJob(name, true);
       }
-      checkpoint = checkpoint.appendRound(fixture.getState(), section, ListMapper.SEQUENTIAL).getCheckpoint();
+      checkpoint =
+          checkpoint
+              .appendRound(fixture.getState(), section, ListMapper.SEQUENTIAL)
+              .getCheckpoint();
       var bytes = new ByteArrayOutputStream();
       section.writeTo(bytes);
       new Snapshot(fixture.getState(), round).writeLastRound(checkpoint, bytes);

@@ -2,10 +2,6 @@ package dev.tiller.server.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.tiller.server.replica.LoadedSnapshot;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.commands.FeatureGate;
@@ -48,6 +44,7 @@ import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.planning.PlannerService;
 import dev.tiller.server.promises.PromiseCollector;
 import dev.tiller.server.replica.ChangeLog;
+import dev.tiller.server.replica.LoadedSnapshot;
 import dev.tiller.server.replica.Replica;
 import dev.tiller.server.replica.RevocationGuard;
 import dev.tiller.server.replica.SnapshotDecoder;
@@ -57,12 +54,15 @@ import dev.tiller.server.tracing.Hop;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +94,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final ShareContext shares;
   private final WriteAdmission writeAdmission;
   private final LeaderOffload offload;
-  private final AtomicReference<Supplier<Optional<LoadedSnapshot>>> preloadedSnapshot = new AtomicReference<>(Optional::empty);
+  private final AtomicReference<Supplier<Optional<LoadedSnapshot>>> preloadedSnapshot =
+      new AtomicReference<>(Optional::empty);
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile @Nullable ReplicatedLog log;
@@ -514,7 +515,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   @Override
   public SnapshotParser createSnapshotParser() {
-    return new SnapshotDecoder(replica, context.environment().getListMapper(), preloadedSnapshot.getAndSet(Optional::empty));
+    return new SnapshotDecoder(
+        replica,
+        context.environment().getListMapper(),
+        preloadedSnapshot.getAndSet(Optional::empty));
   }
 
   private final class Host implements GatewayHost {

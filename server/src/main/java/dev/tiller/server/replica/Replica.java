@@ -91,7 +91,8 @@ public final class Replica {
     this.timeline = new StoredTimeline(context);
     this.fetcher = new StateFetcher(context, peers);
     this.scrubSchedule = new ScrubSchedule(context, this::handleScrubReport);
-    this.snapshotGate = new SnapshotGate(context, peers, divergence, scrubSchedule::requestFullPass);
+    this.snapshotGate =
+        new SnapshotGate(context, peers, divergence, scrubSchedule::requestFullPass);
     this.incidents = new IncidentReporter(context, this::submitCommand);
     this.acknowledgePacer = new TokenBucket(ACKNOWLEDGE_INTERVAL_NANOS, 4, context.readNanos());
     this.acknowledgeTask =

@@ -1,17 +1,15 @@
 package dev.tiller.server.replica;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import dev.tiller.core.state.RandomAccessBytes;
 import com.google.protobuf.ByteString;
+import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.core.state.collections.ListMapper;
-import dev.tiller.core.state.snapshot.ChunkFile;
 import dev.tiller.core.state.snapshot.Snapshot;
 import dev.tiller.core.state.snapshot.SnapshotReader;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.storage.MappedSnapshot;
 import java.io.IOException;
-import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Parses one snapshot for a {@link Replica}. */
 public final class SnapshotDecoder implements SnapshotParser {

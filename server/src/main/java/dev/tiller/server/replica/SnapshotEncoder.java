@@ -8,15 +8,14 @@ import dev.tiller.core.state.snapshot.ChunkFile;
 import dev.tiller.core.state.snapshot.Snapshot;
 import dev.tiller.core.state.snapshot.SnapshotCheckpoint;
 import dev.tiller.core.state.snapshot.SnapshotCheckpoint.Round;
-import dev.tiller.server.log.storage.SnapshotOutput;
 import dev.tiller.server.log.model.SnapshotPart;
+import dev.tiller.server.log.storage.SnapshotOutput;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a server's snapshots so that each stores only what the previous one lacks, and owns the

@@ -1,13 +1,13 @@
 package dev.tiller.server.replica;
 
-import dev.tiller.core.state.snapshot.DamagedStateException;
-import dev.tiller.server.log.storage.SnapshotOutput;
 import dev.tiller.core.state.collections.ListMapper;
+import dev.tiller.core.state.snapshot.DamagedStateException;
 import dev.tiller.core.state.snapshot.Snapshot;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.context.NodeContext;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.log.storage.SnapshotContent;
+import dev.tiller.server.log.storage.SnapshotOutput;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,8 @@ final class SnapshotGate {
   private @Nullable Capture capture;
 
   /** {@code onDamage} runs on the replica's thread, if a snapshot finds the state damaged. */
-  SnapshotGate(NodeContext context, PeerTable peers, DivergenceDetector divergence, Runnable onDamage) {
+  SnapshotGate(
+      NodeContext context, PeerTable peers, DivergenceDetector divergence, Runnable onDamage) {
     this.onDamage = onDamage;
     this.context = context;
     this.peers = peers;

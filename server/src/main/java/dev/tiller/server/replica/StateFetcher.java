@@ -98,7 +98,8 @@ final class StateFetcher {
           && !fetchedSinceCaughtUp
           && status != null
           && !peers.isSilent(peer)
-          // A peer that is still loading its snapshot reports an empty state, as if a fetch were free.
+          // A peer that is still loading its snapshot reports an empty state, as if a fetch were
+          // free.
           && status.getAppliedIndex() > 0
           && isFasterThanReplay(status.getSnapshotIndex(), status, appliedIndex)) {
         startFetch(peer.id, status.getSnapshotIndex());

@@ -1,11 +1,11 @@
 package dev.tiller.core.state.collections;
 
-import java.util.List;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.AbstractSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -164,7 +164,8 @@ final class ChangeWriter {
 
   private static EncodedGroup encodeKeys(List<IdempotencyRecord> records) {
     return new EncodedGroup(
-        List.of(Snapshot.startTransaction().addAllIdempotencyRecords(records).build().toByteArray()),
+        List.of(
+            Snapshot.startTransaction().addAllIdempotencyRecords(records).build().toByteArray()),
         records.stream().mapToLong(Digests::hashIdempotencyRecord).sum(),
         0);
   }

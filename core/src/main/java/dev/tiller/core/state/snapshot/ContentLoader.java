@@ -14,7 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a {@link ContentStore} by partition, from the changes that {@link ContentWriter} wrote. */
+/**
+ * Builds a {@link ContentStore} by partition, from the changes that {@link ContentWriter} wrote.
+ */
 final class ContentLoader {
   private static final int MESSAGES_PER_TASK = 16;
 

@@ -1,12 +1,8 @@
 package dev.tiller.core.state.snapshot;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.AuditChunk;
 import dev.tiller.core.model.AuditWrite;
-import dev.tiller.core.model.ContentList;
-import dev.tiller.core.model.IdempotencyRecord;
-import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.SnapshotHeader;
@@ -14,18 +10,12 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.FeatureLevels;
-import dev.tiller.core.state.IdempotencyGeneration;
-import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.releases.ReleaseStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Function;
-import java.util.zip.CRC32C;
 
 /** A state, the log index that it reflects, and its serialized form, which is also the backup's. */
 public record Snapshot(ClusterState state, long appliedIndex) {
@@ -68,7 +58,8 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   }
 
   /** Writes what follows the rounds of {@code checkpoint}, and throws like writeTo. */
-  public void writeLastRound(SnapshotCheckpoint checkpoint, OutputStream stream) throws IOException {
+  public void writeLastRound(SnapshotCheckpoint checkpoint, OutputStream stream)
+      throws IOException {
     var output = new MessageWriter(stream);
     output.writeMessage(createHeader(ROUNDS_VERSION));
     output.endSection();

@@ -42,7 +42,10 @@ class SnapshotRoundsTest {
 
   SnapshotRoundsTest() {
     applyTransaction(
-        Transaction.newBuilder().addAllRenewedWorkerIds(List.of(0, 1, 2)).setRenewalSequence(1).build());
+        Transaction.newBuilder()
+            .addAllRenewedWorkerIds(List.of(0, 1, 2))
+            .setRenewalSequence(1)
+            .build());
   }
 
   private void applyTransaction(Transaction transaction) {

@@ -1,12 +1,12 @@
 package dev.tiller.server.log.driver;
 
-import dev.tiller.server.log.storage.MappedSnapshot;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.AdaptiveTimeouts;
+import dev.tiller.server.log.storage.MappedSnapshot;
 import dev.tiller.server.log.storage.SnapshotContent;
 import java.io.IOException;
 import java.util.List;

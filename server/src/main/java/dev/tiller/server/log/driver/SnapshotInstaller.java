@@ -2,8 +2,6 @@ package dev.tiller.server.log.driver;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.tiller.server.log.storage.MappedSnapshot;
-import com.google.protobuf.ByteString;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.SnapshotInfo;
@@ -11,6 +9,7 @@ import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.log.driver.LogEnvironment.LogThread;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.model.SnapshotChunk;
+import dev.tiller.server.log.storage.MappedSnapshot;
 import dev.tiller.server.log.storage.SnapshotStore;
 import dev.tiller.server.log.storage.StoredSnapshot;
 import java.io.IOException;

@@ -7,9 +7,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.tiller.core.state.RandomAccessBytes;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.protocol.tls.FileSync;
 import java.io.EOFException;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package dev.tiller.server.log.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.tiller.core.state.RandomAccessBytes;
 import com.google.common.primitives.Ints;
+import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.log.model.SnapshotPart;
 import dev.tiller.server.log.storage.DiskHook.Target;

@@ -1,6 +1,5 @@
 package dev.tiller.server.log.storage;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -236,7 +236,8 @@ public final class SnapshotStore {
     }
   }
 
-  private StoredSnapshot verifyFiles(String name, @Nullable CRC32C bodyChecksum) throws IOException {
+  private StoredSnapshot verifyFiles(String name, @Nullable CRC32C bodyChecksum)
+      throws IOException {
     try (Disk.File file = disk.openFile(name)) {
       return StoredSnapshot.verifyFiles(disk, file, name, bodyChecksum);
     }

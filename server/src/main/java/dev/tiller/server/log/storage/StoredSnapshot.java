@@ -1,17 +1,17 @@
 package dev.tiller.server.log.storage;
 
-import org.jspecify.annotations.Nullable;
 import dev.tiller.core.state.RandomAccessBytes;
-import java.io.EOFException;
-import java.util.ArrayList;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.log.model.SnapshotDescriptor;
 import dev.tiller.server.log.model.SnapshotPart;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable files of a snapshot. Its body is the content of {@code parts}, and then the {@code
@@ -111,8 +111,8 @@ public record StoredSnapshot(
    *
    * @throws CorruptionException if one of them is damaged, or a part is missing
    */
-  static StoredSnapshot verifyFiles(Disk disk, Disk.File file, String name, @Nullable CRC32C bodyChecksum)
-      throws IOException {
+  static StoredSnapshot verifyFiles(
+      Disk disk, Disk.File file, String name, @Nullable CRC32C bodyChecksum) throws IOException {
     StoredSnapshot snapshot = readHeader(file, name);
     for (SnapshotPart part : snapshot.parts) {
       verifyPart(disk, part, name, bodyChecksum);
@@ -144,7 +144,8 @@ public record StoredSnapshot(
         info, descriptor.getPartsList(), ownOffset, checksumOffset - ownOffset);
   }
 
-  static void verifyPart(Disk disk, SnapshotPart part, String snapshotName, @Nullable CRC32C bodyChecksum)
+  static void verifyPart(
+      Disk disk, SnapshotPart part, String snapshotName, @Nullable CRC32C bodyChecksum)
       throws IOException {
     String name = getPartName(part);
     try (Disk.File file = disk.openFile(name)) {
@@ -158,7 +159,8 @@ public record StoredSnapshot(
   }
 
   private static int computeChecksum(
-      Disk.File file, long startOffset, long endOffset, @Nullable CRC32C bodyChecksum) throws IOException {
+      Disk.File file, long startOffset, long endOffset, @Nullable CRC32C bodyChecksum)
+      throws IOException {
     var checksum = new CRC32C();
     ByteBuffer buffer = READ_BUFFER.get();
     for (long offset = startOffset; offset < endOffset; offset += buffer.capacity()) {
