@@ -125,8 +125,9 @@ public final class SnapshotReader {
   }
 
   private static IOException describeFailure(RuntimeException exception) {
-    return exception instanceof UncheckedIOException unchecked
-        ? unchecked.getCause()
+    return exception instanceof UncheckedIOException
+            && exception.getCause() instanceof IOException cause
+        ? cause
         : new IOException("the snapshot holds an invalid record", exception);
   }
 

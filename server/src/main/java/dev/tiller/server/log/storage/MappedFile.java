@@ -21,6 +21,7 @@ final class MappedFile implements RandomAccessBytes {
   private final MemorySegment memory;
   private final Cleaner.Cleanable unmapping;
 
+  @SuppressWarnings("MustBeClosedChecker")
   MappedFile(FileChannel channel, long offset, long length) throws IOException {
     Arena arena = Arena.ofShared();
     // An abandoned load closes nothing.
@@ -35,8 +36,11 @@ final class MappedFile implements RandomAccessBytes {
 
   @Override
   public void copyTo(long offset, byte[] target, int length) {
-    MemorySegment.copy(memory, JAVA_BYTE, offset, target, 0, length);
-    Reference.reachabilityFence(this);
+    try {
+      MemorySegment.copy(memory, JAVA_BYTE, offset, target, 0, length);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   @Override
