@@ -1,5 +1,7 @@
 package dev.tiller.core.state.scrub;
 
+import java.util.ArrayList;
+import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.core.state.ClusterState;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -45,6 +47,9 @@ public final class StateComparison {
     if (expected == actual) {
       return null;
     }
+    if (expected instanceof IntTrie<?> left && actual instanceof IntTrie<?> right) {
+      return compareTries(left, right);
+    }
     if (expected instanceof Object[] left
         && actual instanceof Object[] right
         && left.length == right.length) {
@@ -60,6 +65,20 @@ public final class StateComparison {
     return Objects.deepEquals(expected, actual)
         ? null
         : ": expected=%s actual=%s".formatted(expected, actual);
+  }
+
+  /** The depth of a trie depends on the keys that it has had. */
+  @SuppressWarnings("unchecked")
+  private static <V> @Nullable String compareTries(IntTrie<V> expected, IntTrie<?> actual) {
+    List<Integer> keys = new ArrayList<>();
+    expected.forEachChangedKey((IntTrie<V>) actual, keys::add);
+    for (int key : keys) {
+      String difference = compareObjects(expected.get(key), actual.get(key));
+      if (difference != null) {
+        return "[" + key + "]" + difference;
+      }
+    }
+    return compareObjects(expected.size(), actual.size());
   }
 
   private static @Nullable String compareElements(Object[] expected, Object[] actual) {
