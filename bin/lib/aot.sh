@@ -1,8 +1,18 @@
 # Sourced by the launchers. Requires JAVA_HOME, java_version and library_directory.
 
-# An ahead-of-time cache fits one JDK build and class path.
-aot_directory=$library_directory/aot${JAVA_HOME//\//-}-$java_version
+# An ahead-of-time cache fits one build of the JDK, wherever that is installed.
+jdk_build=$java_version
+while read -r line; do
+  if [[ $line =~ ^(IMPLEMENTOR|JAVA_RUNTIME_VERSION|OS_ARCH)=\"(.*)\" ]]; then
+    jdk_build+=-${BASH_REMATCH[2]//[^A-Za-z0-9.+]/_}
+  fi
+done <"$JAVA_HOME/release"
+aot_directory=$library_directory/aot-$jdk_build
 server_cache=$aot_directory-server.aot
+
+# It also fits one order of the jars. The JVM would expand a wildcard in the file system's order.
+printf -v class_path '%s:' "$library_directory"/*.jar
+class_path=${class_path%:}
 
 # Adds the CLI's cache to jvm_flags. The first command creates it, in the background, if the library
 # directory is writable.
@@ -20,6 +30,6 @@ create_cli_cache() {
   trap '' HUP
   flock --nonblock 9 && [[ ! -e $1/cli.aot ]] || return 0
   nice "$JAVA_HOME/bin/java" "${jvm_flags[@]}" "-XX:AOTCacheOutput=$1/partial.aot" \
-    -cp "$library_directory/*" dev.tiller.cli.StartupTraining &>"$1/training.log" &&
+    -cp "$class_path" dev.tiller.cli.StartupTraining &>"$1/training.log" &&
     chmod a+r "$1/partial.aot" && mv "$1/partial.aot" "$1/cli.aot" || touch "$1/failed"
 }

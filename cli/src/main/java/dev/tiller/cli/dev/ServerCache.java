@@ -63,7 +63,8 @@ public final class ServerCache {
       recordServer(directory, appendToTrainedFlags("-XX:AOTMode=record", configurationFlag));
       assembleCache(
           directory,
-          List.of("-XX:AOTMode=create", configurationFlag, "-XX:AOTCache=" + partialCache));
+          appendToTrainedFlags(
+              "-XX:AOTMode=create", configurationFlag, "-XX:AOTCache=" + partialCache));
       Files.setPosixFilePermissions(partialCache, PosixFilePermissions.fromString("rw-r--r--"));
       Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);
     } catch (TimeoutException exception) {

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
     description = {
       "Create the server's ahead-of-time cache, unless it exists.",
       "Runs a temporary cluster on loopback for about a minute. Servers then start compiled code"
-          + " sooner. Repeat it after an upgrade of Tiller or Java."
+          + " sooner. The archive includes the cache for the JDK that built it."
     })
 public final class TrainCommand implements Callable<Integer> {
   @Override

@@ -1,10 +1,10 @@
 package dev.tiller.core.state.scrub;
 
-import java.util.ArrayList;
-import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.collections.IntTrie;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
