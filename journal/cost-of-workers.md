@@ -44,3 +44,7 @@ A takeover after a fault may still choose the leader, for 5 s.
 The benchmark added one rack at a time, and waited for its fleet to issue the certificates: 1,500 workers a second, whatever the servers did. Their handshake threads were less than half busy. It now starts all workers at once, and logs how long they take.
 
 A handshake costs a server 1.8 ms: 47% for the JDK's check of the certificate, and 12% for the post-quantum key exchange. Netty's OpenSSL provider always calls a Java trust manager, so that was left as it is.
+
+## The next question
+
+Do these changes hold on separate machines? What do a power loss of the leader, lists and metrics cost at 50,000 workers, and what limits `target-wave`, which has never run at full size?

@@ -130,7 +130,8 @@ record Testbed(
             ClientConfig.DEFAULT_TIMEOUT);
     var observer = new ClusterObserver(clientConfig, members, clock);
     closer.register(observer::close);
-    awaitEmptyCluster(observer, clock);
+    // A running cluster may rightly keep a slow server out of service.
+    awaitEmptyCluster(observer, external ? members.size() / 2 + 1 : members.size(), clock);
     var tenants = new Tenants(trace, observer.getClient());
     var history = new History((int) members.stream().filter(Member::getVoter).count());
     boolean remote = !options.fleetAddresses.isEmpty();
@@ -226,14 +227,14 @@ record Testbed(
     return addresses;
   }
 
-  private static void awaitEmptyCluster(ClusterObserver observer, RunClock clock)
+  private static void awaitEmptyCluster(ClusterObserver observer, int servingCount, RunClock clock)
       throws IOException, InterruptedException {
-    for (int serverId : observer.listServerIds()) {
-      if (!clock.waitUntil(
-          () -> observer.isServing(serverId), Duration.ofMillis(100), START_TIMEOUT)) {
-        throw new IOException(
-            "server %d is not serving after %s".formatted(serverId, START_TIMEOUT));
-      }
+    if (!clock.waitUntil(
+        () -> observer.listServerIds().stream().filter(observer::isServing).count() >= servingCount,
+        Duration.ofMillis(100),
+        START_TIMEOUT)) {
+      throw new IOException(
+          "fewer than %d servers are serving after %s".formatted(servingCount, START_TIMEOUT));
     }
     int jobCount = observer.readStatus().map(ClusterStatus::jobCount).orElse(0);
     checkArgument(jobCount == 0, "the cluster must have no jobs, but has %s", jobCount);
