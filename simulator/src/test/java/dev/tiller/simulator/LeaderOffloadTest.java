@@ -116,7 +116,7 @@ class LeaderOffloadTest extends DirectedTest {
   }
 
   private Runnable delayMessages(Machine machine, int serverId, long delayNanos) {
-    return faults.degradeTraffic(
+    return faults.impairPackets(
         List.of(machine.hostId),
         cluster.servers.stream()
             .filter(server -> server.id == serverId)
