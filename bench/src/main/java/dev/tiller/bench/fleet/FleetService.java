@@ -57,7 +57,7 @@ public final class FleetService implements ControlServer.Handler {
           current
               .fleet()
               .awaitReady(
-                  current.serverCount(),
+                  request.getAwaitWorkers().getIgnoresStandbys() ? 1 : current.serverCount(),
                   Duration.ofMillis(request.getAwaitWorkers().getTimeoutMs()));
       case FETCH_EVENTS ->
           response.setEvents(

@@ -79,8 +79,8 @@ final class Fleets implements AutoCloseable {
                         .addAllWorkers(owned.stream().map(WorkerRecord::createInfo).toList())));
   }
 
-  void awaitWorkers() throws IOException, InterruptedException {
-    var await = AwaitWorkers.newBuilder().setTimeoutMs((int) JOIN_TIMEOUT.toMillis()).build();
+  void awaitWorkers(boolean ignoresStandbys) throws IOException, InterruptedException {
+    var await = AwaitWorkers.newBuilder().setTimeoutMs((int) JOIN_TIMEOUT.toMillis()).setIgnoresStandbys(ignoresStandbys).build();
     Concurrently.forEach(
         links,
         link ->

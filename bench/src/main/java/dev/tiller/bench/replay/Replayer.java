@@ -241,10 +241,13 @@ final class Replayer implements AutoCloseable {
   private void joinWorkers(List<WorkerRecord> workers) throws IOException, InterruptedException {
     long startUs = clock.readMicros();
     fleets.addWorkers(workers);
-    fleets.awaitWorkers();
+    fleets.awaitWorkers(/* ignoresStandbys= */ true);
+    long grantedUs = clock.readMicros();
+    fleets.awaitWorkers(/* ignoresStandbys= */ false);
     logger.info(
-        "joined: workers={} duration_ms={}",
+        "joined: workers={} grants_ms={} standbys_ms={}",
         workers.size(),
+        (grantedUs - startUs) / 1_000,
         (clock.readMicros() - startUs) / 1_000);
     workers.clear();
   }

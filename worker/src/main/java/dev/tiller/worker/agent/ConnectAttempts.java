@@ -142,7 +142,8 @@ final class ConnectAttempts {
   void completeAttempt(GatewayLink link, Need need) {
     cancelTimer();
     candidate = null;
-    pacer.recordSuccess(link.getAgeNanos());
+    pacer.recordSuccess(
+ link.getAgeNanos(), need != Need.RESPONSIVE_PRIMARY && !owner.hadAllLinks());
     if (need == Need.RESPONSIVE_PRIMARY) {
       // It counts as wasted until a grant arrives in time.
       pacer.recordWastedAttempt();

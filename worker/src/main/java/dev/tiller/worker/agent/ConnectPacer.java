@@ -17,6 +17,13 @@ final class ConnectPacer {
   private static final int TIMEOUTS_PER_LEASE = 5;
   private static final long MAX_INITIAL_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * The first standbys of a fleet are spread over this time for each worker, so that its primaries
+   * come first. Five servers then get 1,000 handshakes a second each. See
+   * journal/cost-of-workers.md.
+   */
+  private static final long INITIAL_DELAY_NANOS_PER_WORKER = 400_000;
+
   /** Longer than a failover, which needs the servers' CPU. */
   private static final long MIN_STANDBY_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -53,7 +60,7 @@ final class ConnectPacer {
 
   /** {@code count} is 0 if the gateway does not report it. */
   void setWorkerCount(int count) {
-    workerCount = count > 0 ? Math.min(count, FULL_DELAY_WORKER_COUNT) : FULL_DELAY_WORKER_COUNT;
+    workerCount = count > 0 ? count : FULL_DELAY_WORKER_COUNT;
   }
 
   long choosePrimaryDelayNanos(long renewalIntervalNanos) {
@@ -68,7 +75,12 @@ final class ConnectPacer {
   long chooseStandbyDelayNanos(boolean isReplacement, boolean hasStandby, long missingNanos) {
     long baseNanos;
     if (!isReplacement && wastedAttemptCount <= 1) {
-      baseNanos = random.nextLong(applyBackoff(MAX_INITIAL_DELAY_NANOS));
+      baseNanos =
+          random.nextLong(
+              Math.clamp(
+                  workerCount * INITIAL_DELAY_NANOS_PER_WORKER,
+                  applyBackoff(MAX_INITIAL_DELAY_NANOS),
+                  MAX_STANDBY_DELAY_NANOS));
     } else if (hasStandby) {
       // The delays of two lost connections do not add up.
       long remainingNanos = applyBackoff(MAX_FURTHER_STANDBY_DELAY_NANOS) - missingNanos;
@@ -80,7 +92,7 @@ final class ConnectPacer {
     }
     if (isReplacement && wastedAttemptCount == 0) {
       long jitterNanos = baseNanos - MIN_STANDBY_DELAY_NANOS;
-      baseNanos = MIN_STANDBY_DELAY_NANOS + jitterNanos * workerCount / FULL_DELAY_WORKER_COUNT;
+      baseNanos = MIN_STANDBY_DELAY_NANOS + jitterNanos * Math.min(workerCount, FULL_DELAY_WORKER_COUNT) / FULL_DELAY_WORKER_COUNT;
     }
     return baseNanos + random.nextLong(2 * lastAttemptNanos + 1);
   }
@@ -92,7 +104,9 @@ final class ConnectPacer {
         MAX_TIMEOUT_NANOS);
   }
 
-  void recordSuccess(long durationNanos) {
+  /** A long backoff ends if the connection {@code isInitial}, and so replaces no lost one. */
+  void recordSuccess(long durationNanos, boolean isInitial) {
+    wastedAttemptCount = isInitial ? Math.min(wastedAttemptCount, 1) : wastedAttemptCount;
     lastAttemptNanos = durationNanos;
   }
 

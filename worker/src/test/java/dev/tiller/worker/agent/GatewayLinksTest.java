@@ -471,6 +471,37 @@ final class GatewayLinksTest {
     assertThat(seconds).isLessThan(2 * idealSeconds);
   }
 
+  /** N1161. */
+  @Test
+  void firstStandbysOfALargeFleetFollowItsPrimariesOverSeconds() {
+    gateways.reportedWorkerCount = 20_000;
+    List<Agent> agents =
+        IntStream.range(0, FLEET_SIZE).mapToObj(index -> startAgent("w-" + index, true)).toList();
+
+    loop.advanceMillis(1000);
+    assertThat(agents).allMatch(Agent::hasJoined);
+    assertThat(agents).filteredOn(agent -> getStandbyId(agent) != 0).hasSizeBetween(80, 170);
+    loop.advanceMillis(15_100);
+    assertThat(agents).allMatch(Agent::hasAllConnections);
+  }
+
+  /** N1161. */
+  @Test
+  void workerThatJoinsAfterFailedHandshakesSoonHasItsStandbys() {
+    gateways.handshakeCostNanos = Duration.ofSeconds(11).toNanos();
+    List<Agent> agents =
+        IntStream.range(0, 20).mapToObj(index -> startAgent("w-" + index, true)).toList();
+    loop.advanceMillis(40_000);
+    gateways.handshakeCostNanos = 0;
+    while (!agents.stream().allMatch(Agent::hasJoined)) {
+      loop.advanceMillis(100);
+    }
+
+    loop.advanceMillis(6_000);
+
+    assertThat(agents).allMatch(Agent::hasAllConnections);
+  }
+
   @Test
   void slowGrantsCauseFewHandshakes() {
     startFleet(FLEET_SIZE, true);
