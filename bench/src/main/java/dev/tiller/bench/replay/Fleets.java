@@ -80,7 +80,11 @@ final class Fleets implements AutoCloseable {
   }
 
   void awaitWorkers(boolean ignoresStandbys) throws IOException, InterruptedException {
-    var await = AwaitWorkers.newBuilder().setTimeoutMs((int) JOIN_TIMEOUT.toMillis()).setIgnoresStandbys(ignoresStandbys).build();
+    var await =
+        AwaitWorkers.newBuilder()
+            .setTimeoutMs((int) JOIN_TIMEOUT.toMillis())
+            .setIgnoresStandbys(ignoresStandbys)
+            .build();
     Concurrently.forEach(
         links,
         link ->

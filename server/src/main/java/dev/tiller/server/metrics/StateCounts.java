@@ -35,7 +35,7 @@ final class StateCounts {
       blockedJobCount +=
           job.isVisible()
                   && !job.record().getBlockedReason().isEmpty()
-                  && JobViews.getStatus(state, job) == JobStatus.BLOCKED
+                  && JobViews.hasStatus(state, job, JobStatus.BLOCKED)
               ? 1
               : 0;
       quarantinedJobCount += job.record().getQuarantineReason().isEmpty() ? 0 : 1;

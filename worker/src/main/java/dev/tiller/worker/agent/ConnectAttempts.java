@@ -143,7 +143,7 @@ final class ConnectAttempts {
     cancelTimer();
     candidate = null;
     pacer.recordSuccess(
- link.getAgeNanos(), need != Need.RESPONSIVE_PRIMARY && !owner.hadAllLinks());
+        link.getAgeNanos(), need != Need.RESPONSIVE_PRIMARY && !owner.hadAllLinks());
     if (need == Need.RESPONSIVE_PRIMARY) {
       // It counts as wasted until a grant arrives in time.
       pacer.recordWastedAttempt();

@@ -92,7 +92,11 @@ final class ConnectPacer {
     }
     if (isReplacement && wastedAttemptCount == 0) {
       long jitterNanos = baseNanos - MIN_STANDBY_DELAY_NANOS;
-      baseNanos = MIN_STANDBY_DELAY_NANOS + jitterNanos * Math.min(workerCount, FULL_DELAY_WORKER_COUNT) / FULL_DELAY_WORKER_COUNT;
+      baseNanos =
+          MIN_STANDBY_DELAY_NANOS
+              + jitterNanos
+                  * Math.min(workerCount, FULL_DELAY_WORKER_COUNT)
+                  / FULL_DELAY_WORKER_COUNT;
     }
     return baseNanos + random.nextLong(2 * lastAttemptNanos + 1);
   }

@@ -111,7 +111,7 @@ public final class JobReadEndpoints {
   private static boolean matchesStatus(ClusterState state, JobState job, JobStatus status) {
     return status == JobStatus.CRASH_LOOPING
         ? CrashLoops.isCrashLooping(job)
-        : JobViews.getStatus(state, job) == status;
+        : JobViews.hasStatus(state, job, status);
   }
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {

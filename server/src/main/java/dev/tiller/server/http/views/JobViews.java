@@ -49,7 +49,15 @@ public final class JobViews {
     return getStatus(job, LeaseStates.countTasks(state, job));
   }
 
-  static JobStatus getStatus(JobState job, TaskCounts tasks) {
+  /** Counts the job's tasks only if {@code status} depends on them. */
+  public static boolean hasStatus(ClusterState state, JobState job, JobStatus status) {
+    return status == JobStatus.PENDING || status == JobStatus.RUNNING
+        ? getStatus(state, job) == status
+        : findRecordedStatus(job) == status;
+  }
+
+  /** Returns null if the job is pending or running. */
+  private static @Nullable JobStatus findRecordedStatus(JobState job) {
     Job record = job.record();
     JobSpec spec = job.getSpec();
     var counts = job.getSummary();
@@ -71,6 +79,15 @@ public final class JobViews {
     } else if (CrashLoops.isCrashLooping(job)) {
       return JobStatus.CRASH_LOOPING;
     }
+    return null;
+  }
+
+  static JobStatus getStatus(JobState job, TaskCounts tasks) {
+    JobStatus recorded = findRecordedStatus(job);
+    if (recorded != null) {
+      return recorded;
+    }
+    JobSpec spec = job.getSpec();
     int startedCount = tasks.running();
     if (spec.getType() == JobType.BATCH) {
       BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
