@@ -28,6 +28,9 @@ public final class HeapSizer implements Runnable {
 
   private static final double MAX_GROWTH_FACTOR = 2;
 
+  /** G1 clears its tables for the added part while all threads wait. */
+  private static final long MAX_STEP_BYTES = 1280L << 20;
+
   /** Beyond it, only live data grows the heap. */
   private static final double MAX_PREFERRED_SHARE_OF_LIMIT = 0.5;
 
@@ -83,11 +86,12 @@ public final class HeapSizer implements Runnable {
     window.add(sample);
     boolean isBusy = sample.youngPauseCount() - oldest.youngPauseCount() >= BUSY_YOUNG_PAUSE_COUNT;
     updatePreferredSize(sample, isBusy);
+    long nextBytes = Math.min(preferredBytes, sample.heapBytes() + MAX_STEP_BYTES);
     long ratio =
         Math.max(
             sample.cycleCount() > oldest.cycleCount() ? configuredRatio : 0,
             isBusy && sample.heapBytes() < preferredBytes
-                ? 100 - 100 * sample.usedBytes() / preferredBytes
+                ? 100 - 100 * sample.usedBytes() / nextBytes
                 : 0);
     int maxRatio = Integer.parseInt(options.getVMOption("MaxHeapFreeRatio").getValue());
     options.setVMOption(OPTION, Long.toString(Math.min(ratio, maxRatio)));

@@ -51,10 +51,8 @@ class HeapSizerTest {
     runCycle(preferredCount, 3 * GIB);
 
     assertThat(runCycle(preferredCount, 3 * GIB)).isEqualTo(20);
-    assertThat(runCycle(preferredCount / 4, 3 * GIB)).as("2 GiB of 6").isEqualTo(67);
-    assertThat(runCycle(preferredCount / 4, 6 * GIB))
-        .as("measured before the growth")
-        .isEqualTo(20);
+    assertThat(runCycle(preferredCount / 4, 3 * GIB)).as("2 GiB of 4.25").isEqualTo(53);
+    assertThat(runCycle(preferredCount, 5 * GIB)).as("2 GiB of 6").isEqualTo(67);
     assertThat(runCycle(preferredCount, 6 * GIB)).isEqualTo(20);
   }
 
