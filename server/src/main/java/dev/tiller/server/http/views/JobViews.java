@@ -51,7 +51,7 @@ public final class JobViews {
 
   /** Counts the job's tasks only if {@code status} depends on them. */
   public static boolean hasStatus(ClusterState state, JobState job, JobStatus status) {
-    return status == JobStatus.PENDING || status == JobStatus.RUNNING
+    return (status == JobStatus.PENDING || status == JobStatus.RUNNING)
         ? getStatus(state, job) == status
         : findRecordedStatus(job) == status;
   }
