@@ -34,6 +34,8 @@ final class FreeCapacity {
   /** Of each set of workers that a search has exhausted, so that the next one is short. */
   private final Map<BitSet, List<WorkerRecord>> emptiestByEligible = new ConcurrentHashMap<>();
 
+  private final Map<Shape, Long> fitCountsByShape = new ConcurrentHashMap<>();
+
   private final History history;
   private final List<List<Run>> runsByWorker;
   private final long fromUs;
@@ -69,7 +71,7 @@ final class FreeCapacity {
         .forEach(worker -> unavailableWorkers.set(worker.index()));
   }
 
-  /** Returns a worker on which the expectation's task would have fitted. */
+  /** Returns a worker on which the expectation's task would have fitted, with all its gang. */
   Optional<WorkerRecord> findHost(Expectation expectation) {
     TraceJob job = expectation.job;
     if (job.type() == JobType.SYSTEM) {
@@ -83,7 +85,22 @@ final class FreeCapacity {
             job.datacenters(),
             job.constraints(),
             job.requiresDistinctHosts() ? job.id() : "");
-    return hostsByShape.computeIfAbsent(shape, _ -> searchHost(job));
+    return job.gang() && fitCountsByShape.computeIfAbsent(shape, _ -> countFits(job)) < job.count()
+        ? Optional.empty()
+        : hostsByShape.computeIfAbsent(shape, _ -> searchHost(job));
+  }
+
+  private long countFits(TraceJob job) {
+    return history.findEligibleWorkers(job).stream()
+        .mapToObj(history.workers::get)
+        .filter(worker -> canHost(worker, job))
+        .mapToLong(worker ->
+            job.requiresDistinctHosts()
+                ? 1
+                : Math.min(
+                    (worker.group().cpu() - getPeakUsage(worker).cpu()) / job.cpu(),
+                    (worker.group().memoryMb() - getPeakUsage(worker).memoryMb()) / job.memoryMb()))
+        .sum();
   }
 
   private Optional<WorkerRecord> searchHost(TraceJob job) {

@@ -76,6 +76,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void gangMayWaitOnlyWhileSomeOfItsTasksFitNowhere() {
+    int workerCount = builder.build().workers.size();
+    String fields = "'gang':true,'constraints':[{'operator':'distinct_hosts'}],'count':";
+    builder.submitJob(0, "large", fields + (workerCount + 1));
+    assertThat(findViolations()).isEmpty();
+
+    builder.submitJob(0, "fitting", fields + workerCount);
+    assertThat(findViolations()).containsOnly(TASK_MISSING);
+  }
+
+  @Test
   void slotOfPurgedJobMayNotOverlapItsSuccessor() {
     builder.submitJob(0, "j", "");
     builder.stopJob(50, "j", true);

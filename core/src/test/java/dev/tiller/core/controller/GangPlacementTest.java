@@ -316,6 +316,28 @@ class GangPlacementTest {
   }
 
   @Test
+  void waitingGangsAddLittleToTheWorkOfOtherChanges() {
+    long aloneWork = new GangPlacementTest().measureWorkOfSmallJobs(0);
+    long besideWork = measureWorkOfSmallJobs(2_000);
+
+    assertThat(besideWork).isLessThan(aloneWork * 3 / 2);
+  }
+
+  private long measureWorkOfSmallJobs(int gangCount) {
+    fleet.addWorkers(200, 1000, "dc1");
+    for (int index = 0; index < gangCount; index++) {
+      fleet.submitJob(createGang("gang-" + index, 201, 600 + index % 400).setPriority(10));
+    }
+    fixture.runUntilSettled();
+    long startWork = fixture.proposed.getWork();
+    for (int index = 0; index < 100; index++) {
+      fleet.runJob(createBatch("small-" + index, 4, 500));
+      completeTasks("small-" + index, 4);
+    }
+    return fixture.proposed.getWork() - startWork;
+  }
+
+  @Test
   void changesThatLetNoGangFitCauseNoSearchForOne() {
     fleet.addWorkers(10, 1000, "dc1");
     fleet.runJob(createBatch("small", 20, 500));
