@@ -5,6 +5,7 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.Device;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Variable;
@@ -44,6 +45,14 @@ final class Cluster {
       long latencyNanos,
       long wallOriginMillis,
       int minFetchLagEntryCount) {
+    /** Other seeds keep the workloads that tests rely on. */
+    static final long FIRST_DEVICE_SEED = 1_000_000;
+
+    /** Whether workers have devices, and jobs ask for them. */
+    boolean hasDevices() {
+      return seed >= FIRST_DEVICE_SEED && seed < 2 * FIRST_DEVICE_SEED;
+    }
+
     /**
      * Workers of a run with a negative seed download before a stop, and its jobs have artifacts.
      */
@@ -110,6 +119,7 @@ final class Cluster {
     seedServers(ClusterState.EMPTY);
     for (int index = 0; index < options.workerCount(); index++) {
       WorkerInfo info = createWorkerInfo(index);
+      info = options.hasDevices() ? addDevices(info, index) : info;
       addMachine(options.hasDownloads() ? enablePrefetch(info) : info);
     }
   }
@@ -145,6 +155,15 @@ final class Cluster {
         .addAttributes(Variable.newBuilder().setName("meta.rack").setValue("r" + index % 3))
         .addAttributes(Capabilities.createAttribute(Capabilities.PROMISES))
         .build();
+  }
+
+  /** Adds up to three devices, or none. */
+  static WorkerInfo addDevices(WorkerInfo info, int index) {
+    WorkerInfo.Builder builder = info.toBuilder();
+    for (int number = 0; number < (index + 2) % 4; number++) {
+      builder.addDevices(Device.newBuilder().setKind("gpu").setPath("/dev/gpu" + number));
+    }
+    return builder.build();
   }
 
   static WorkerInfo enablePrefetch(WorkerInfo info) {

@@ -277,17 +277,20 @@ final class FairnessChecker {
     int freeCpuMillis = worker.info().getCpuMillis() - added.getCpuMillis();
     int freeMemoryMib = worker.info().getMemoryMib() - added.getMemoryMib();
     int freePortCount = worker.info().getPortCount() - added.getPortNamesCount();
+    int freeDeviceCount = worker.info().getDevicesCount() - Placements.countDevices(added);
     for (AssignedSlot assigned : worker.slots()) {
       for (Task task : Slots.getLiveTasks(assigned.slot())) {
         freeCpuMillis -= task.getCpuMillis();
         freeMemoryMib -= task.getMemoryMib();
         freePortCount -= task.getPortsCount();
+        freeDeviceCount -= task.getDevicesCount();
       }
     }
     Resources demand = spec.getTask().getResources();
     return Ints.min(
         isOnePerWorker ? 1 : Integer.MAX_VALUE,
         countFits(freeCpuMillis, demand.getCpuMillis()),
+        countFits(Math.max(0, freeDeviceCount), Placements.countDevices(demand)),
         countFits(freeMemoryMib, demand.getMemoryMib()),
         countFits(freePortCount, demand.getPortNamesCount()));
   }

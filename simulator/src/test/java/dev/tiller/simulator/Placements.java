@@ -38,6 +38,11 @@ final class Placements {
         .anyMatch(constraint -> constraint.getOperator() == Constraint.Operator.DISTINCT_HOSTS);
   }
 
+  /** Simulated workers have one kind of device. */
+  static int countDevices(Resources request) {
+    return request.getDevicesCount() == 0 ? 0 : (int) request.getDevices(0).getCount();
+  }
+
   static boolean hasCapacity(WorkerInfo worker, List<Resources> requests) {
     int cpuMillis = 0;
     int memoryMib = 0;
@@ -47,7 +52,8 @@ final class Placements {
       memoryMib += request.getMemoryMib();
       portCount += request.getPortNamesCount();
     }
-    return cpuMillis <= worker.getCpuMillis()
+    return requests.stream().mapToInt(Placements::countDevices).sum() <= worker.getDevicesCount()
+        && cpuMillis <= worker.getCpuMillis()
         && memoryMib <= worker.getMemoryMib()
         && portCount <= worker.getPortCount();
   }

@@ -38,6 +38,18 @@ class RandomSeedsTest {
   }
 
   @Test
+  void fixedSeedsWithDevicesKeepEveryGuarantee() {
+    List<String> failures =
+        LongStream.range(0, 100)
+            .parallel()
+            .mapToObj(index -> findFailure(Cluster.Options.FIRST_DEVICE_SEED + index))
+            .filter(Objects::nonNull)
+            .toList();
+
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void fixedSeedsWithGangsKeepEveryGuarantee() {
     List<String> failures =
         LongStream.range(0, 100)

@@ -8,6 +8,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.TaskTemplate;
@@ -210,6 +211,10 @@ final class RandomWorkload {
             .setMemoryMib(events.drawElement(List.of(64, 64, 512, 2_048)))
             .addAllPortNames(
                 List.of("http", "admin").subList(0, Math.max(0, random.nextInt(-2, 3)))));
+    if (cluster.options.hasDevices() && events.drawPercent(60)) {
+      task.getResourcesBuilder()
+          .addDevices(NamedCounts.createEntry("gpu", events.drawElement(List.of(1, 1, 2))));
+    }
     if (random.nextBoolean()) {
       // Large enough to be packed, and shared among jobs and versions.
       task.addFilesBuilder()

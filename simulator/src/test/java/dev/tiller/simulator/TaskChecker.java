@@ -131,6 +131,14 @@ final class TaskChecker {
       if (!Collections.disjoint(other.launch.getPortsList(), run.launch.getPortsList())) {
         throw new Violation("%s shares a port with %s", run, other);
       }
+      if (!Collections.disjoint(other.launch.getDevicesList(), run.launch.getDevicesList())) {
+        throw new Violation("%s shares a device with %s", run, other);
+      }
+    }
+    if (run.launch.getDevicesCount()
+            != Placements.countDevices(run.launch.getTemplate().getResources())
+        || !run.machine.info.getDevicesList().containsAll(run.launch.getDevicesList())) {
+      throw new Violation("%s starts with devices=%s", run, run.launch.getDevicesList());
     }
     running.add(run);
     if (!Placements.hasCapacity(run.machine.info, getRequests(run.machine))) {

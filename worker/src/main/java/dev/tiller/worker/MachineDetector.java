@@ -93,6 +93,7 @@ final class MachineDetector {
             settings.addDownloadEnv(Variable.newBuilder().setName(name).setValue(value));
           }
         });
+    DeviceDetector.addDevices(config.capacity().devices(), settings);
     String authFile = System.getenv("REGISTRY_AUTH_FILE");
     if (authFile != null) {
       settings.addHiddenPaths(Path.of(authFile).toAbsolutePath().toString());
@@ -165,6 +166,11 @@ final class MachineDetector {
             .setMemoryMib(requireNonNullElse(capacity.memoryMib(), detectMemoryMib()))
             .setFirstPort(capacity.firstPort())
             .setPortCount(capacity.portCount());
+    // An earlier supervisor would give every task every device.
+    if (driver.getSupervisorFeatures().contains(Capabilities.DEVICES)) {
+      info.addAllDevices(settings.getDevicesList());
+      attributes.putAll(DeviceDetector.listAttributes(settings));
+    }
     attributes.forEach(
         (name, value) -> info.addAttributes(Variable.newBuilder().setName(name).setValue(value)));
     return info.build();

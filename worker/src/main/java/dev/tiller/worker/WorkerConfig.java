@@ -34,15 +34,26 @@ public record WorkerConfig(
    * What the worker offers to tasks. A null component is detected.
    *
    * @param address at which tasks are reached; by default the one that routes to the first server
+   * @param devices the device nodes of each kind; without the kind "gpu", NVIDIA GPUs are detected
    */
   public record Capacity(
       @Nullable Integer cpuMillis,
       @Nullable Integer memoryMib,
       @Nullable String address,
       int firstPort,
-      int portCount) {
+      int portCount,
+      Map<String, List<Path>> devices) {
     /** Its ports lie below Linux's ephemeral range. */
     public static final Capacity DEFAULT = new Capacity(null, null, null, 20_000, 10_000);
+
+    public Capacity(
+        @Nullable Integer cpuMillis,
+        @Nullable Integer memoryMib,
+        @Nullable String address,
+        int firstPort,
+        int portCount) {
+      this(cpuMillis, memoryMib, address, firstPort, portCount, Map.of());
+    }
 
     public Capacity {
       checkArgument(cpuMillis == null || cpuMillis > 0, "cpu must be positive, not %s", cpuMillis);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,12 +40,15 @@ public final class TestRegistry {
 
   /** Starts a worker that has the password. */
   TestWorker startWorker(TestWorker.User user, Path workerDirectory) throws Exception {
+    return startWorker(user, workerDirectory, Map.of());
+  }
+
+  TestWorker startWorker(TestWorker.User user, Path workerDirectory, Map<String, String> variables)
+      throws Exception {
     Path authFile = Files.copy(directory.resolve("auth.json"), workerDirectory.resolve("auth"));
-    return new TestWorker(
-        user,
-        workerDirectory,
-        true,
-        Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + workerDirectory));
+    Map<String, String> environment = new HashMap<>(variables);
+    environment.putAll(Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + workerDirectory));
+    return new TestWorker(user, workerDirectory, true, environment);
   }
 
   public int getPort() {

@@ -9,10 +9,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Runs a worker. Arguments: the data directory, a hidden path, the port, and stopTasksOnExit. */
 public final class WorkerMain {
   private WorkerMain() {}
+
+  private static Map<String, List<Path>> listDevices() {
+    String paths = System.getenv("TEST_WORKER_DEVICES");
+    return paths == null
+        ? Map.of()
+        : Map.of("fpga", Stream.of(paths.split(",", -1)).map(Path::of).toList());
+  }
 
   public static void main(String[] arguments) throws Exception {
     Path tokenFile = Path.of(arguments[1]);
@@ -26,7 +34,12 @@ public final class WorkerMain {
                 Path.of(arguments[0]),
                 Map.of("rack", "r1"),
                 new WorkerConfig.Capacity(
-                    null, null, System.getenv("TEST_WORKER_ADDRESS"), 20_000, 10_000),
+                    null,
+                    null,
+                    System.getenv("TEST_WORKER_ADDRESS"),
+                    20_000,
+                    10_000,
+                    listDevices()),
                 new WorkerConfig.Isolation(
                     null,
                     List.of(

@@ -11,6 +11,7 @@ import dev.tiller.core.model.LinuxCapabilities;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
+import dev.tiller.server.jobspec.CountFields;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.Units;
 import dev.tiller.worker.WorkerConfig;
@@ -89,6 +90,13 @@ final class AgentOptions {
       paramLabel = "FIRST-LAST",
       description = "Assigned to tasks. Default: 20000-29999.")
   @Nullable String portRange;
+
+  @Option(
+      names = "--device",
+      paramLabel = "KIND=PATH,...",
+      description =
+          "Device nodes offered to tasks, such as fpga=/dev/fpga0,/dev/fpga1. Repeatable. Default: the NVIDIA GPUs, as gpu; gpu= offers none.")
+  List<String> devices = new ArrayList<>();
 
   @Option(
       names = "--task-user",
@@ -248,7 +256,28 @@ final class AgentOptions {
         memory == null ? null : Units.parseMemory("--memory", memory),
         address == null ? null : parseAddress(address),
         firstPort,
-        portCount);
+        portCount,
+        parseDevices());
+  }
+
+  private Map<String, List<Path>> parseDevices() {
+    Map<String, List<Path>> pathsByKind = new LinkedHashMap<>();
+    for (String option : devices) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(option);
+      if (parts.size() < 2) {
+        throw new CommandException(
+            "--device=%s is not of the form KIND=PATH,PATH".formatted(option));
+      }
+      List<Path> paths =
+          pathsByKind.computeIfAbsent(
+              CountFields.parseName("--device", parts.getFirst()), _ -> new ArrayList<>());
+      Splitter.on(',')
+          .trimResults()
+          .omitEmptyStrings()
+          .split(parts.getLast())
+          .forEach(path -> paths.add(Path.of(path)));
+    }
+    return pathsByKind;
   }
 
   private static String parseAddress(String text) {

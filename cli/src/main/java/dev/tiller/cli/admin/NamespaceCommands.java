@@ -10,6 +10,8 @@ import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.NamespaceDefinition;
 import dev.tiller.client.model.NamespaceDefinition.Amounts;
 import dev.tiller.client.model.NamespaceInfo;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +42,12 @@ public final class NamespaceCommands {
               description = "The memory quota, such as 256GiB, or unlimited.")
           @Nullable String memory,
       @Option(
+              names = "--device",
+              paramLabel = "KIND=N",
+              description =
+                  "The quota of a kind of device, such as gpu=8 or gpu=unlimited. Repeatable.")
+          @Nullable Map<String, String> devices,
+      @Option(
               names = "--max-priority",
               paramLabel = "N",
               description = "The highest priority of a job, up to 1000 (default).")
@@ -54,14 +62,19 @@ public final class NamespaceCommands {
     Acknowledgement result =
         client.execute(
             Api.updateNamespace(
-                name, new NamespaceDefinition(new Amounts(cpu, memory), maxPriority, weight)));
+                name,
+                new NamespaceDefinition(new Amounts(cpu, memory, devices), maxPriority, weight)));
     output.printMessage(result, name + ": " + Formats.formatValue(result.outcome()));
   }
 
   @Command(name = "list", description = "List namespaces, with their usage and limits.")
   void listNamespaces(@Mixin ClientOptions client, @Mixin Output output) {
+    List<NamespaceInfo> rows = client.listAll(Api.listNamespaces());
+    boolean hasDevices =
+        rows.stream()
+            .anyMatch(row -> row.usage().devices() != null || findDeviceQuota(row) != null);
     output.printRows(
-        client.listAll(Api.listNamespaces()),
+        rows,
         new Table<NamespaceInfo>()
             .addColumn("Name", NamespaceInfo::name)
             .addColumn("Jobs", NamespaceInfo::jobCount)
@@ -69,8 +82,14 @@ public final class NamespaceCommands {
             .addColumn("CPU quota", row -> row.quota() == null ? null : row.quota().cpu())
             .addColumn("Memory", row -> row.usage().memory())
             .addColumn("Memory quota", row -> row.quota() == null ? null : row.quota().memory())
+            .addColumnIf(hasDevices, "Devices", row -> row.usage().devices())
+            .addColumnIf(hasDevices, "Device quota", NamespaceCommands::findDeviceQuota)
             .addColumn("Max priority", NamespaceInfo::maxPriority)
             .addColumn("Weight", NamespaceInfo::weight));
+  }
+
+  private static @Nullable Map<String, String> findDeviceQuota(NamespaceInfo namespace) {
+    return namespace.quota() == null ? null : namespace.quota().devices();
   }
 
   @Command(name = "delete", description = "Delete a namespace that has no job.")

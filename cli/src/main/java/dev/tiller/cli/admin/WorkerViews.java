@@ -7,6 +7,9 @@ import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerSummary;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,18 @@ final class WorkerViews {
         .addColumn("Tasks", WorkerSummary::taskCount);
   }
 
+  private static @Nullable String describeDevices(WorkerSummary worker) {
+    if (worker.devices() == null) {
+      return null;
+    }
+    Map<String, Long> used = Objects.requireNonNullElse(worker.usedDevices(), Map.of());
+    var text = new StringJoiner(",");
+    worker
+        .devices()
+        .forEach((kind, count) -> text.add(kind + "=" + used.getOrDefault(kind, 0L) + "/" + count));
+    return text.toString();
+  }
+
   private static @Nullable String describeDrain(WorkerSummary worker) {
     if (worker.drain() == DrainState.NONE) {
       return worker.cordoned() ? "cordoned" : null;
@@ -44,6 +59,7 @@ final class WorkerViews {
     Table<WorkerSummary> fields =
         createSummaryTable()
             .addColumn("Drain deadline", _ -> worker.drainDeadline())
+            .addColumn("Devices", WorkerViews::describeDevices)
             .addColumn("Key", _ -> worker.keyRevoked() ? "revoked" : null);
     WorkerFault fault = worker.fault();
     if (fault != null) {

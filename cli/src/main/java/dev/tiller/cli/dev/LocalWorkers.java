@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Starts the workers of {@code tiller dev}. */
 final class LocalWorkers {
@@ -74,7 +75,15 @@ final class LocalWorkers {
                 "--meta=rack=r" + number,
                 "--hide-path=" + directory,
                 "--stop-tasks-on-exit")
-            .appendArguments(workerOptions));
+            .appendArguments(number == 1 ? workerOptions : removeDevices(workerOptions)));
+  }
+
+  /** The workers share one machine, so only the first offers its devices. */
+  private static List<String> removeDevices(List<String> options) {
+    return Stream.concat(
+            options.stream().filter(option -> !option.startsWith("--device=")),
+            Stream.of("--device=gpu="))
+        .toList();
   }
 
   private void startSimulatedWorkers(int count) throws IOException {

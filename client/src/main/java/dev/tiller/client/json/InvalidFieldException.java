@@ -85,6 +85,10 @@ public final class InvalidFieldException extends RuntimeException {
 
   private static String describeFailure(JacksonException failure) {
     return switch (failure) {
+      case UnrecognizedPropertyException unknown
+          when unknown.getKnownPropertyIds().contains("devices")
+              && unknown.getPropertyName().matches("(?i)gpus?") ->
+          "unknown field; a GPU is a device, so use resources.devices, as in \"devices: {gpu: 1}\"";
       case UnrecognizedPropertyException unknown ->
           "unknown field; the nearest valid name is "
               + quoteValue(

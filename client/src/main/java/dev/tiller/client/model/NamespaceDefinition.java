@@ -1,5 +1,6 @@
 package dev.tiller.client.model;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,17 @@ public record NamespaceDefinition(
     this(quota, maxPriority, null);
   }
 
-  /** {@code cpu} such as "500m" or "2", {@code memory} such as "4GiB". */
-  public record Amounts(@Nullable String cpu, @Nullable String memory) {
+  /**
+   * {@code cpu} such as "500m" or "2", {@code memory} such as "4GiB", and a number for each kind of
+   * {@code devices}.
+   */
+  public record Amounts(
+      @Nullable String cpu, @Nullable String memory, @Nullable Map<String, String> devices) {
     /** The amount that removes a quota. */
     public static final String UNLIMITED = "unlimited";
+
+    public Amounts(@Nullable String cpu, @Nullable String memory) {
+      this(cpu, memory, null);
+    }
   }
 }

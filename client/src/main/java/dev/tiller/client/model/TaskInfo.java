@@ -1,6 +1,7 @@
 package dev.tiller.client.model;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     says, and its worker no longer renews its lease; otherwise absent
  * @param leaseEndsAt set while its worker does not renew its lease. The task has ended by then,
  *     unless the worker returns
+ * @param devices the paths of a live task's devices, if it has any
  */
 public record TaskInfo(
     long id,
@@ -33,4 +35,5 @@ public record TaskInfo(
     int failureCount,
     String namespace,
     @Nullable Boolean stateUnknown,
-    @Nullable Instant leaseEndsAt) {}
+    @Nullable Instant leaseEndsAt,
+    @Nullable List<String> devices) {}

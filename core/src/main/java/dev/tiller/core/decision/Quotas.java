@@ -1,5 +1,6 @@
 package dev.tiller.core.decision;
 
+import dev.tiller.core.model.NamedCount;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
@@ -10,6 +11,16 @@ import org.jspecify.annotations.Nullable;
 public final class Quotas {
   private Quotas() {}
 
+  public static boolean hasQuota(Namespace namespace) {
+    return namespace.hasQuotaCpuMillis()
+        || namespace.hasQuotaMemoryMib()
+        || namespace.getQuotaDevicesCount() > 0;
+  }
+
+  public static Namespace.Builder removeQuota(Namespace namespace) {
+    return namespace.toBuilder().clearQuotaCpuMillis().clearQuotaMemoryMib().clearQuotaDevices();
+  }
+
   /**
    * Returns why the change from {@code before} to {@code after} exceeds the quota of the namespace
    * of {@code jobName}, or null. A change that does not raise the usage passes also beyond it.
@@ -18,7 +29,7 @@ public final class Quotas {
       ClusterState before, ClusterState after, String jobName) {
     String name = Namespaces.getNamespace(jobName);
     Namespace namespace = after.getNamespaces().findNamespace(name);
-    if (namespace == null || !(namespace.hasQuotaCpuMillis() || namespace.hasQuotaMemoryMib())) {
+    if (namespace == null || !hasQuota(namespace)) {
       return null;
     }
     // A system job must not pass for free while the cluster has no worker.
@@ -43,6 +54,13 @@ public final class Quotas {
       return describeExcess(
           name, "memory", "MiB", oldMemory, memory, namespace.getQuotaMemoryMib());
     }
+    for (NamedCount quota : namespace.getQuotaDevicesList()) {
+      long oldCount = old.getTotalDevices(workerCount).getCount(quota.getName());
+      long count = usage.getTotalDevices(workerCount).getCount(quota.getName());
+      if (count > Math.max(oldCount, quota.getCount())) {
+        return describeExcess(name, quota.getName(), "", oldCount, count, quota.getCount());
+      }
+    }
     return null;
   }
 
@@ -60,7 +78,7 @@ public final class Quotas {
   public static boolean hasRoom(ClusterState base, ClusterState fork, String jobName, int factor) {
     String name = Namespaces.getNamespace(jobName);
     Namespace namespace = base.getNamespaces().findNamespace(name);
-    if (namespace == null || !(namespace.hasQuotaCpuMillis() || namespace.hasQuotaMemoryMib())) {
+    if (namespace == null || !hasQuota(namespace)) {
       return true;
     }
     int workerCount = Math.max(1, base.getWorkers().size());
@@ -68,6 +86,13 @@ public final class Quotas {
     NamespaceUsage usage = fork.getNamespaces().getUsage(name);
     long oldCpu = old.getTotalCpuMillis(workerCount);
     long oldMemory = old.getTotalMemoryMib(workerCount);
+    for (NamedCount quota : namespace.getQuotaDevicesList()) {
+      long oldCount = old.getTotalDevices(workerCount).getCount(quota.getName());
+      if (usage.getTotalDevices(workerCount).getCount(quota.getName()) - oldCount
+          > Math.max(0, quota.getCount() - oldCount) / factor) {
+        return false;
+      }
+    }
     return (!namespace.hasQuotaCpuMillis()
             || usage.getTotalCpuMillis(workerCount) - oldCpu
                 <= Math.max(0, namespace.getQuotaCpuMillis() - oldCpu) / factor)

@@ -74,6 +74,9 @@ public final class Work {
     // The slot is classified again afterwards, which matches the worker a second time.
     int work = PLACEMENT_CHECK + 2 * estimateMatch(spec.getPlacement());
     work += worker == null ? 0 : estimateLongValues(spec.getPlacement(), worker.info());
+    if (worker != null && spec.getTask().getResources().getDevicesCount() > 0) {
+      work += worker.getSlotCount() + worker.info().getDevicesCount();
+    }
     if (worker != null && spec.getTask().getResources().getPortNamesCount() > 0) {
       return work + worker.getSlotCount() + worker.usage().portCount();
     }

@@ -12,6 +12,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -226,7 +227,8 @@ public final class JobEdit {
     boolean competes =
         replaced == null
             || resources.getCpuMillis() > held.cpuMillis()
-            || resources.getMemoryMib() > held.memoryMib();
+            || resources.getMemoryMib() > held.memoryMib()
+            || !held.devices().coversDemand(NamedCounts.of(resources.getDevicesList()));
     boolean needsCapacity = competes || resources.getPortNamesCount() > held.portCount();
     if (needsCapacity) {
       placements.requireWorker(workerId);
@@ -275,7 +277,8 @@ public final class JobEdit {
       task.setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
           .setProgressDeadlineMs(spec.getUpdate().getProgressDeadlineMs());
     }
-    if (!Ports.assignPorts(task, job, worker, replaced, slot, resources)) {
+    if (!Ports.assignPorts(task, job, worker, replaced, slot, resources)
+        || !Devices.assignDevices(task, worker, replaced, resources)) {
       return false;
     }
     if (competes) {
@@ -306,7 +309,9 @@ public final class JobEdit {
 
     Slot placed = slot.setTask(task).clearDesiredRevision().clearDownload().build();
     putSlot(placed);
-    if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {
+    if (needsCapacity
+        || task.getDevicesCount() > 0
+        || !task.getPortsList().stream().allMatch(worker::usesPort)) {
       placements.requireWorker(workerId);
       changesByWorker.put(workerId, new SlotChange(worker, replaced, placed));
     }

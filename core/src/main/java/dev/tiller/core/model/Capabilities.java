@@ -21,6 +21,7 @@ public final class Capabilities {
   public static final String ARTIFACTS = "artifacts";
   public static final String AUXILIARY_COMMANDS = "init_and_sidecars";
   public static final String CONTAINERS = "containers";
+  public static final String DEVICES = "devices";
   public static final String DISK_LIMIT = "disk_limit";
   public static final String EXEC = "exec";
   public static final String INPUTS = "inputs";
@@ -65,6 +66,7 @@ public final class Capabilities {
           ARTIFACTS,
           AUXILIARY_COMMANDS,
           CONTAINERS,
+          DEVICES,
           DISK_LIMIT,
           EXEC,
           HOST_VOLUME,
@@ -88,6 +90,9 @@ public final class Capabilities {
     List<String> required = new ArrayList<>();
     if (task.getResources().getProcessCount() > 0) {
       required.add(PROCESS_LIMIT);
+    }
+    if (task.getResources().getDevicesCount() > 0) {
+      required.add(DEVICES);
     }
     if (task.getResources().getDiskMib() > 0) {
       required.add(DISK_LIMIT);

@@ -78,7 +78,8 @@ public final class FitTree<T> {
             new WorkerUsage(
                 Math.min(leastDemand.cpuMillis(), child.leastDemand.cpuMillis()),
                 Math.min(leastDemand.memoryMib(), child.leastDemand.memoryMib()),
-                Math.min(leastDemand.portCount(), child.leastDemand.portCount()));
+                Math.min(leastDemand.portCount(), child.leastDemand.portCount()),
+                leastDemand.devices().min(child.leastDemand.devices()));
       }
     }
   }

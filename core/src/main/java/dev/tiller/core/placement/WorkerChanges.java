@@ -56,6 +56,7 @@ public record WorkerChanges(
     return freed.cpuMillis() > 0
         || freed.memoryMib() > 0
         || freed.portCount() > 0
+        || !worker.usage().devices().coversDemand(old.usage().devices())
         || old.getSlotCount() > worker.getSlotCount()
         || worker.hasFreedPort(old);
   }

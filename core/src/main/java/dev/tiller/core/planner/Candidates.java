@@ -33,7 +33,7 @@ final class Candidates implements AutoCloseable {
   static final int SELECTIVITY = 16;
 
   /** Exceeds the tasks of a worker. */
-  static final int RANKS_PER_PENALTY = 1 << 20;
+  static final int RANKS_PER_PENALTY = 1 << 19;
 
   private static final int UNITS_PER_SLOT = 8;
 
@@ -74,7 +74,7 @@ final class Candidates implements AutoCloseable {
     isOnePerWorker =
         evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
             || Fit.isOnePerWorker(evaluation.getPlacement(), evaluation.getResources());
-    ignoredFlags = UNRESPONSIVE | (isOnePerWorker ? 0 : OCCUPIED);
+    ignoredFlags = WorkerCapacities.HAS_DEVICES | UNRESPONSIVE | (isOnePerWorker ? 0 : OCCUPIED);
   }
 
   /** Call it once, before any search. */
@@ -141,9 +141,13 @@ final class Candidates implements AutoCloseable {
     return peerWorkerIds;
   }
 
-  /** Orders workers by the job's affinities, and then by their tasks of the job. 0 is the best. */
+  /**
+   * Orders workers by the job's affinities, then by whether they have devices for which it has no
+   * use, and then by their tasks of the job. 0 is the best.
+   */
   int getPreferenceRank(int workerId) {
-    return affinities.computePenalty(workerId) * RANKS_PER_PENALTY
+    int devicePenalty = demand.devices().isEmpty() && capacities.hasDevices(workerId) ? 1 : 0;
+    return (2 * affinities.computePenalty(workerId) + devicePenalty) * RANKS_PER_PENALTY
         + capacities.getPeerCount(workerId);
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.core.planner;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
@@ -66,7 +67,7 @@ public final class Fit {
     return true;
   }
 
-  /** Tests CPU, memory and port count, as if {@code replaced} held nothing on the worker. */
+  /** Tests the amount of each resource, as if {@code replaced} held nothing on the worker. */
   public static boolean hasCapacity(
       WorkerState worker, Resources resources, @Nullable Slot replaced) {
     return (replaced != null || worker.getSlotCount() < MAX_SLOT_COUNT)
@@ -95,7 +96,10 @@ public final class Fit {
 
   public static WorkerUsage getDemand(Resources resources) {
     return new WorkerUsage(
-        resources.getCpuMillis(), resources.getMemoryMib(), resources.getPortNamesCount());
+        resources.getCpuMillis(),
+        resources.getMemoryMib(),
+        resources.getPortNamesCount(),
+        NamedCounts.of(resources.getDevicesList()));
   }
 
   /** An amount is negative if the worker registered again with less than its tasks use. */
@@ -106,7 +110,8 @@ public final class Fit {
   public static boolean coversDemand(WorkerUsage free, WorkerUsage demand) {
     return free.cpuMillis() >= demand.cpuMillis()
         && free.memoryMib() >= demand.memoryMib()
-        && free.portCount() >= demand.portCount();
+        && free.portCount() >= demand.portCount()
+        && free.devices().coversDemand(demand.devices());
   }
 
   /** Returns true only if a task of {@code spec} fits wherever one of {@code reference} does. */
@@ -128,7 +133,10 @@ public final class Fit {
       return 0;
     }
     return Math.min(
-        countFits(free.portCount(), demand.portCount()),
+        (int)
+            Math.min(
+                countFits(free.portCount(), demand.portCount()),
+                free.devices().countFits(demand.devices())),
         Math.min(
             countFits(free.cpuMillis(), demand.cpuMillis()),
             countFits(free.memoryMib(), demand.memoryMib())));

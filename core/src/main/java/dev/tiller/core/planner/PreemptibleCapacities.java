@@ -117,7 +117,8 @@ public final class PreemptibleCapacities {
         0,
         Math.ceilDiv(shortfall.cpuMillis(), Math.max(1, largest.cpuMillis())),
         Math.ceilDiv(shortfall.memoryMib(), Math.max(1, largest.memoryMib())),
-        Math.ceilDiv(shortfall.portCount(), Math.max(1, largest.portCount())));
+        Math.ceilDiv(shortfall.portCount(), Math.max(1, largest.portCount())),
+        (int) Math.ceil(shortfall.devices().computeMaxRatio(largest.devices())));
   }
 
   private Entry createEntry(ClusterState state, WorkerState worker) {

@@ -1,5 +1,6 @@
 package dev.tiller.core.planner;
 
+import com.google.common.primitives.Doubles;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.state.AssignedSlot;
@@ -106,7 +107,8 @@ public final class ReservationSearch {
   private static double computeShortfall(Candidates candidates, WorkerState worker) {
     WorkerUsage demand = candidates.demand;
     WorkerUsage missing = demand.minus(candidates.capacities.getFreeResources(worker.id()));
-    return Math.max(
+    return Doubles.max(
+        missing.devices().computeMaxRatio(demand.devices()),
         (double) missing.cpuMillis() / Math.max(1, demand.cpuMillis()),
         (double) missing.memoryMib() / Math.max(1, demand.memoryMib()));
   }

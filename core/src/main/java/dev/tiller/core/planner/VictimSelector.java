@@ -198,7 +198,8 @@ final class VictimSelector {
   private static double computeCoverage(WorkerUsage usage, WorkerUsage shortfall) {
     return computeFraction(usage.cpuMillis(), shortfall.cpuMillis())
         + computeFraction(usage.memoryMib(), shortfall.memoryMib())
-        + computeFraction(usage.portCount(), shortfall.portCount());
+        + computeFraction(usage.portCount(), shortfall.portCount())
+        + Math.min(1, usage.devices().computeMaxRatio(shortfall.devices()));
   }
 
   private static double computeFraction(int amount, int shortfall) {

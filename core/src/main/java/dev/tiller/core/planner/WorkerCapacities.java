@@ -1,8 +1,11 @@
 package dev.tiller.core.planner;
 
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ final class WorkerCapacities {
   static final int HELD = 1 << 3;
   static final int AT_SLOT_LIMIT = 1 << 4;
   static final int UNRESPONSIVE = 1 << 10;
+  static final int HAS_DEVICES = 1 << 11;
 
   // Flags that one search sets and clears.
   static final int OCCUPIED = 1 << 5;
@@ -40,6 +44,9 @@ final class WorkerCapacities {
   private static final int STRIDE = 8;
 
   private int[] cells = new int[0];
+  // Read only for the workers with HAS_DEVICES.
+  private final Int2ObjectMap<NamedCounts> freeDevices = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<NamedCounts> deviceCapacities = new Int2ObjectOpenHashMap<>();
   private int unresponsiveCount;
   // Sums over the placeable workers.
   private long totalCpuMillis;
@@ -75,6 +82,7 @@ final class WorkerCapacities {
             ? DISCONNECTED
             : 0)
         | (worker.isUnresponsive() ? UNRESPONSIVE : 0)
+        | (worker.capacity().devices().isEmpty() ? 0 : HAS_DEVICES)
         | (Fit.isFaulty(worker) ? FAULTY : 0)
         | (worker.worker().hasHold() ? HELD : 0)
         | (worker.getSlotCount() >= Fit.MAX_SLOT_COUNT ? AT_SLOT_LIMIT : 0);
@@ -83,6 +91,7 @@ final class WorkerCapacities {
   private void addWorker(int workerId, WorkerState worker, int sign) {
     WorkerUsage free = Fit.getFreeResources(worker);
     addToWorker(workerId, free, sign);
+    addDevices(deviceCapacities, workerId, worker.capacity().devices(), sign);
     unresponsiveCount += worker.isUnresponsive() ? sign : 0;
     if (Fit.isPlaceable(worker)) {
       addToFreeTotals(free, sign);
@@ -113,6 +122,24 @@ final class WorkerCapacities {
     cells[offset + CPU] += sign * amounts.cpuMillis();
     cells[offset + MEMORY] += sign * amounts.memoryMib();
     cells[offset + PORTS] += sign * amounts.portCount();
+    addDevices(freeDevices, workerId, amounts.devices(), sign);
+  }
+
+  private static void addDevices(
+      Int2ObjectMap<NamedCounts> countsByWorker, int workerId, NamedCounts devices, int sign) {
+    if (!devices.isEmpty()) {
+      countsByWorker.merge(workerId, devices.times(sign), NamedCounts::plus);
+    }
+  }
+
+  private NamedCounts getDevices(Int2ObjectMap<NamedCounts> countsByWorker, int workerId) {
+    return hasDevices(workerId)
+        ? countsByWorker.getOrDefault(workerId, NamedCounts.NONE)
+        : NamedCounts.NONE;
+  }
+
+  boolean hasDevices(int workerId) {
+    return (getFlags(workerId) & HAS_DEVICES) != 0;
   }
 
   boolean hasUnresponsiveWorker() {
@@ -155,7 +182,11 @@ final class WorkerCapacities {
 
   WorkerUsage getFreeResources(int workerId) {
     int offset = workerId * STRIDE;
-    return new WorkerUsage(cells[offset + CPU], cells[offset + MEMORY], cells[offset + PORTS]);
+    return new WorkerUsage(
+        cells[offset + CPU],
+        cells[offset + MEMORY],
+        cells[offset + PORTS],
+        getDevices(freeDevices, workerId));
   }
 
   /** Returns the unallocated fraction of the cluster's scarcer resource. */
@@ -173,11 +204,12 @@ final class WorkerCapacities {
             >= fraction * cells[offset + MEMORY_CAPACITY];
   }
 
-  /** Returns whether the worker's total CPU and memory cover {@code demand}. */
+  /** Returns whether the worker's total CPU, memory and devices cover {@code demand}. */
   boolean isLargeEnough(int workerId, WorkerUsage demand) {
     int offset = workerId * STRIDE;
     return cells[offset + CPU_CAPACITY] >= demand.cpuMillis()
-        && cells[offset + MEMORY_CAPACITY] >= demand.memoryMib();
+        && cells[offset + MEMORY_CAPACITY] >= demand.memoryMib()
+        && getDevices(deviceCapacities, workerId).coversDemand(demand.devices());
   }
 
   /**

@@ -26,6 +26,7 @@ final class WorkerSurvey {
     EARLIER_FAILURES,
     STATIC_PORT,
     DISTINCT_HOSTS,
+    DEVICES,
     CPU,
     MEMORY,
     PORTS,
@@ -115,6 +116,8 @@ final class WorkerSurvey {
       return Failure.STATIC_PORT;
     } else if ((obstacles & OCCUPIED) != 0) {
       return Failure.DISTINCT_HOSTS;
+    } else if (!free.devices().coversDemand(demand.devices())) {
+      return Failure.DEVICES;
     } else if (free.cpuMillis() < demand.cpuMillis()) {
       return Failure.CPU;
     } else if (free.memoryMib() < demand.memoryMib()) {
@@ -192,6 +195,7 @@ final class WorkerSurvey {
       case EARLIER_FAILURES -> "where the task has already failed";
       case STATIC_PORT -> "where a static port is in use";
       case DISTINCT_HOSTS -> "excluded by distinct_hosts";
+      case DEVICES -> "without free devices " + candidates.demand.devices();
       case CPU -> "without " + candidates.demand.cpuMillis() + "m of free cpu";
       case MEMORY -> "without " + candidates.demand.memoryMib() + "MiB of free memory";
       case PORTS -> "without enough free ports";

@@ -4,6 +4,7 @@ import dev.tiller.core.controller.Controller;
 import dev.tiller.core.controller.releases.Releases;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Quotas;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespace;
@@ -116,8 +117,7 @@ public final class CapacityPreview {
   private void removeQuotas() {
     Transaction.Builder transaction = Transaction.newBuilder();
     for (Namespace namespace : proposed.getState().getNamespaces().listNamespaces()) {
-      transaction.addPutNamespaces(
-          namespace.toBuilder().clearQuotaCpuMillis().clearQuotaMemoryMib());
+      transaction.addPutNamespaces(Quotas.removeQuota(namespace));
     }
     proposed.commitTransaction(transaction.build());
   }

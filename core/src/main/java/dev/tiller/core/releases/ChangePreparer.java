@@ -5,6 +5,7 @@ import dev.tiller.core.controller.commands.Submissions;
 import dev.tiller.core.controller.releases.Releases;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.Quotas;
 import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -140,11 +141,9 @@ public final class ChangePreparer {
 
   private void removeQuota(String name) {
     Namespace namespace = proposed.getState().getNamespaces().findNamespace(name);
-    if (namespace != null && (namespace.hasQuotaCpuMillis() || namespace.hasQuotaMemoryMib())) {
+    if (namespace != null && Quotas.hasQuota(namespace)) {
       proposed.commitTransaction(
-          Transaction.newBuilder()
-              .addPutNamespaces(namespace.toBuilder().clearQuotaCpuMillis().clearQuotaMemoryMib())
-              .build());
+          Transaction.newBuilder().addPutNamespaces(Quotas.removeQuota(namespace)).build());
     }
   }
 }

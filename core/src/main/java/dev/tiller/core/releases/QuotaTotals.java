@@ -1,6 +1,9 @@
 package dev.tiller.core.releases;
 
 import dev.tiller.core.controller.releases.Releases;
+import dev.tiller.core.decision.Quotas;
+import dev.tiller.core.model.NamedCount;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.ReleaseChange;
@@ -18,16 +21,20 @@ final class QuotaTotals {
   private final Namespace namespace;
   private final long oldCpuMillis;
   private final long oldMemoryMib;
+  private final NamedCounts oldDevices;
   private long addedCpuMillis;
   private long addedMemoryMib;
   private long prunedCpuMillis;
   private long prunedMemoryMib;
+  private NamedCounts addedDevices = NamedCounts.NONE;
+  private NamedCounts prunedDevices = NamedCounts.NONE;
 
   private QuotaTotals(ClusterState state, Namespace namespace) {
     this.namespace = namespace;
     NamespaceUsage usage = state.getNamespaces().getUsage(namespace.getName());
     oldCpuMillis = usage.getTotalCpuMillis(countWorkers(state));
     oldMemoryMib = usage.getTotalMemoryMib(countWorkers(state));
+    oldDevices = usage.getTotalDevices(countWorkers(state));
   }
 
   /** Returns the totals of the namespaces that have a quota, by name. */
@@ -37,7 +44,7 @@ final class QuotaTotals {
     for (ReleaseChange change : changes) {
       String name = Namespaces.getNamespace(change.getJobName());
       Namespace namespace = state.getNamespaces().findNamespace(name);
-      if (namespace != null && (namespace.hasQuotaCpuMillis() || namespace.hasQuotaMemoryMib())) {
+      if (namespace != null && Quotas.hasQuota(namespace)) {
         totals
             .computeIfAbsent(name, _ -> new QuotaTotals(state, namespace))
             .addChange(state, releaseName, change);
@@ -54,13 +61,17 @@ final class QuotaTotals {
             .getUsage(namespace.getName());
     long cpuMillis = old.getTotalCpuMillis(countWorkers(state));
     long memoryMib = old.getTotalMemoryMib(countWorkers(state));
+    NamedCounts devices = old.getTotalDevices(countWorkers(state));
     if (change.hasInput() && change.getAction() != ReleaseChange.Action.KEEP) {
       addedCpuMillis += change.getInput().getCpuMillis() - cpuMillis;
       addedMemoryMib += change.getInput().getMemoryMib() - memoryMib;
+      addedDevices =
+          addedDevices.plus(NamedCounts.of(change.getInput().getDevicesList())).minus(devices);
     } else if (Releases.isPrune(change)
         && state.getReleases().getOwnerName(job).equals(releaseName)) {
       prunedCpuMillis += cpuMillis;
       prunedMemoryMib += memoryMib;
+      prunedDevices = prunedDevices.plus(devices);
     }
   }
 
@@ -78,6 +89,15 @@ final class QuotaTotals {
         && memoryMib > Math.max(oldMemoryMib, namespace.getQuotaMemoryMib())) {
       excesses.add(
           describeExcess("memory", "MiB", namespace.getQuotaMemoryMib(), oldMemoryMib, memoryMib));
+    }
+    NamedCounts devices =
+        oldDevices.plus(addedDevices).minus(withPrunes ? prunedDevices : NamedCounts.NONE);
+    for (NamedCount quota : namespace.getQuotaDevicesList()) {
+      long oldCount = oldDevices.getCount(quota.getName());
+      long count = devices.getCount(quota.getName());
+      if (count > Math.max(oldCount, quota.getCount())) {
+        excesses.add(describeExcess(quota.getName(), "", quota.getCount(), oldCount, count));
+      }
     }
     return excesses;
   }

@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import org.jspecify.annotations.Nullable;
@@ -8,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Derived: what a job's live tasks hold beyond the {@link Allowance} of their slots. An empty slot
  * may start at any time, so it does not offset a surplus or larger task in another.
  */
-record ExcessUsage(long cpuMillis, long memoryMib) {
-  static final ExcessUsage NONE = new ExcessUsage(0, 0);
+record ExcessUsage(long cpuMillis, long memoryMib, NamedCounts devices) {
+  static final ExcessUsage NONE = new ExcessUsage(0, 0, NamedCounts.NONE);
 
   /** Each slot with an index below {@code slotCount} may start a task of this size. */
-  record Allowance(int slotCount, int cpuMillis, int memoryMib) {
-    static final Allowance NONE = new Allowance(0, 0, 0);
+  record Allowance(int slotCount, int cpuMillis, int memoryMib, NamedCounts devices) {
+    static final Allowance NONE = new Allowance(0, 0, 0, NamedCounts.NONE);
 
     /** The {@code slotCount} of a system job, which may start one task on each worker. */
     static final int PER_WORKER = -1;
@@ -44,9 +45,10 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
         || (firstIndex == Allowance.PER_WORKER && endIndex != Allowance.PER_WORKER)
         || endIndex - firstIndex > job.slots().size()
         || oldAllowance.cpuMillis != allowance.cpuMillis
-        || oldAllowance.memoryMib != allowance.memoryMib) {
+        || oldAllowance.memoryMib != allowance.memoryMib
+        || !oldAllowance.devices.equals(allowance.devices)) {
       job.slots().forEach(slot -> sum.addSlot(slot, allowance, 1));
-      return new ExcessUsage(sum.cpuMillis, sum.memoryMib);
+      return new ExcessUsage(sum.cpuMillis, sum.memoryMib, sum.devices);
     }
     job.slots()
         .forEachChangedKey(
@@ -60,12 +62,14 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
       sum.addSlot(slot, oldAllowance, -1);
       sum.addSlot(slot, allowance, 1);
     }
-    return new ExcessUsage(cpuMillis + sum.cpuMillis, memoryMib + sum.memoryMib);
+    return new ExcessUsage(
+        cpuMillis + sum.cpuMillis, memoryMib + sum.memoryMib, devices.plus(sum.devices));
   }
 
   private static final class Sum {
     long cpuMillis;
     long memoryMib;
+    NamedCounts devices = NamedCounts.NONE;
 
     void addSlot(@Nullable Slot slot, Allowance allowance, long sign) {
       if (slot != null) {
@@ -73,6 +77,9 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
         boolean isRequested = allowance.coversSlot(slot);
         cpuMillis += sign * Math.max(0, held.cpuMillis() - (isRequested ? allowance.cpuMillis : 0));
         memoryMib += sign * Math.max(0, held.memoryMib() - (isRequested ? allowance.memoryMib : 0));
+        NamedCounts excess =
+            held.devices().minus(isRequested ? allowance.devices : NamedCounts.NONE);
+        devices = devices.plus(excess.max(NamedCounts.NONE).times(sign));
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthyCount the part of {@code runningCount} that is healthy
  * @param failedCount slots without a live task whose last task failed
- * @param heldCpuMillis what the live tasks hold on workers, like {@code heldMemoryMib}
+ * @param heldCpuMillis what the live tasks hold on workers, like the components after it
  */
 public record JobSummary(
     int pendingCount,
@@ -22,7 +23,8 @@ public record JobSummary(
     int completedCount,
     int failedCount,
     long heldCpuMillis,
-    long heldMemoryMib) {
+    long heldMemoryMib,
+    NamedCounts heldDevices) {
   public static final JobSummary EMPTY = new JobSummary(0, 0, 0, 0, 0, 0, 0, 0);
 
   private static final JobSummary PENDING = new JobSummary(1, 0, 0, 0, 0, 0, 0, 0);
@@ -31,6 +33,27 @@ public record JobSummary(
   private static final JobSummary STOPPING = new JobSummary(0, 0, 0, 1, 0, 0, 0, 0);
   private static final JobSummary COMPLETED = new JobSummary(0, 0, 0, 0, 1, 0, 0, 0);
   private static final JobSummary FAILED = new JobSummary(0, 0, 0, 0, 0, 1, 0, 0);
+
+  public JobSummary(
+      int pendingCount,
+      int runningCount,
+      int healthyCount,
+      int stoppingCount,
+      int completedCount,
+      int failedCount,
+      long heldCpuMillis,
+      long heldMemoryMib) {
+    this(
+        pendingCount,
+        runningCount,
+        healthyCount,
+        stoppingCount,
+        completedCount,
+        failedCount,
+        heldCpuMillis,
+        heldMemoryMib,
+        NamedCounts.NONE);
+  }
 
   public static JobSummary countSlots(IntTrie<Slot> slots) {
     JobSummary summary = EMPTY;
@@ -44,6 +67,7 @@ public record JobSummary(
   boolean hasSameUsage(JobSummary other) {
     return heldCpuMillis == other.heldCpuMillis
         && heldMemoryMib == other.heldMemoryMib
+        && heldDevices.equals(other.heldDevices)
         && getLiveSlotCount() == other.getLiveSlotCount();
   }
 
@@ -64,7 +88,8 @@ public record JobSummary(
         completedCount - removed.completedCount + added.completedCount,
         failedCount - removed.failedCount + added.failedCount,
         heldCpuMillis - freed.cpuMillis() + held.cpuMillis(),
-        heldMemoryMib - freed.memoryMib() + held.memoryMib());
+        heldMemoryMib - freed.memoryMib() + held.memoryMib(),
+        heldDevices.minus(freed.devices()).plus(held.devices()));
   }
 
   private static JobSummary classifySlot(@Nullable Slot slot) {

@@ -5,6 +5,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.state.ExcessUsage.Allowance;
@@ -21,10 +22,28 @@ public record NamespaceUsage(
     long cpuMillis,
     long memoryMib,
     long cpuMillisPerWorker,
-    long memoryMibPerWorker) {
+    long memoryMibPerWorker,
+    NamedCounts devices,
+    NamedCounts devicesPerWorker) {
   public static final NamespaceUsage EMPTY = new NamespaceUsage(0, 0, 0, 0, 0);
 
   private static final NamespaceUsage IDLE_JOB = new NamespaceUsage(1, 0, 0, 0, 0);
+
+  public NamespaceUsage(
+      int jobCount,
+      long cpuMillis,
+      long memoryMib,
+      long cpuMillisPerWorker,
+      long memoryMibPerWorker) {
+    this(
+        jobCount,
+        cpuMillis,
+        memoryMib,
+        cpuMillisPerWorker,
+        memoryMibPerWorker,
+        NamedCounts.NONE,
+        NamedCounts.NONE);
+  }
 
   /** What a job's record and versions request, whatever its slots hold. */
   record Request(NamespaceUsage usage, Allowance allowance) {
@@ -48,30 +67,39 @@ public record NamespaceUsage(
     if (allowance.slotCount() > 0) {
       return requested.raiseTo(
           (long) allowance.slotCount() * allowance.cpuMillis() + excess.cpuMillis(),
-          (long) allowance.slotCount() * allowance.memoryMib() + excess.memoryMib());
+          (long) allowance.slotCount() * allowance.memoryMib() + excess.memoryMib(),
+          allowance.devices().times(allowance.slotCount()).plus(excess.devices()));
     }
     JobSummary summary = job.getSummary();
     return allowance.slotCount() == Allowance.PER_WORKER
-        ? requested.raiseTo(excess.cpuMillis(), excess.memoryMib())
-        : requested.raiseTo(summary.heldCpuMillis(), summary.heldMemoryMib());
+        ? requested.raiseTo(excess.cpuMillis(), excess.memoryMib(), excess.devices())
+        : requested.raiseTo(
+            summary.heldCpuMillis(), summary.heldMemoryMib(), summary.heldDevices());
   }
 
-  private NamespaceUsage raiseTo(long minCpuMillis, long minMemoryMib) {
-    return minCpuMillis <= cpuMillis && minMemoryMib <= memoryMib
+  private NamespaceUsage raiseTo(long minCpuMillis, long minMemoryMib, NamedCounts minDevices) {
+    return minCpuMillis <= cpuMillis
+            && minMemoryMib <= memoryMib
+            && devices.coversDemand(minDevices)
         ? this
         : new NamespaceUsage(
             jobCount,
             Math.max(cpuMillis, minCpuMillis),
             Math.max(memoryMib, minMemoryMib),
             cpuMillisPerWorker,
-            memoryMibPerWorker);
+            memoryMibPerWorker,
+            devices.max(minDevices),
+            devicesPerWorker);
   }
 
   /** This must be the result of {@link #ofRequests} for {@code job}. */
   private Allowance getAllowance(JobState job) {
     if (cpuMillisPerWorker != 0 || memoryMibPerWorker != 0) {
       return new Allowance(
-          Allowance.PER_WORKER, (int) cpuMillisPerWorker, (int) memoryMibPerWorker);
+          Allowance.PER_WORKER,
+          (int) cpuMillisPerWorker,
+          (int) memoryMibPerWorker,
+          devicesPerWorker);
     } else if ((cpuMillis == 0 && memoryMib == 0) || job.getSpec().getParallelism() > 0) {
       // Under a parallelism, any slot may start, but only in place of another.
       return Allowance.NONE;
@@ -79,8 +107,16 @@ public record NamespaceUsage(
     int slotCount = (int) countSlots(job.getSpec());
     Resources size = job.getSpec().getTask().getResources();
     return hasStableRevision(job)
-        ? new Allowance(slotCount, size.getCpuMillis(), size.getMemoryMib())
-        : new Allowance(slotCount, (int) (cpuMillis / slotCount), (int) (memoryMib / slotCount));
+        ? new Allowance(
+            slotCount,
+            size.getCpuMillis(),
+            size.getMemoryMib(),
+            NamedCounts.of(size.getDevicesList()))
+        : new Allowance(
+            slotCount,
+            (int) (cpuMillis / slotCount),
+            (int) (memoryMib / slotCount),
+            devices.dividedBy(slotCount));
   }
 
   private static boolean hasStableRevision(JobState job) {
@@ -99,6 +135,8 @@ public record NamespaceUsage(
     }
     long cpuMillis = spec.getTask().getResources().getCpuMillis();
     long memoryMib = spec.getTask().getResources().getMemoryMib();
+    NamedCounts currentDevices = NamedCounts.of(spec.getTask().getResources().getDevicesList());
+    NamedCounts devices = currentDevices;
     long slotCount = countSlots(spec);
     long largerSlotCount = 0;
     if (record.hasRollout()
@@ -107,14 +145,19 @@ public record NamespaceUsage(
       // Any slot may still run an earlier version of this run, or be reverted to it.
       for (JobVersion version : job.versions()) {
         Resources earlier = version.getSpec().getTask().getResources();
-        if ((earlier.getCpuMillis() > cpuMillis || earlier.getMemoryMib() > memoryMib)
+        NamedCounts earlierDevices = NamedCounts.of(earlier.getDevicesList());
+        if ((earlier.getCpuMillis() > cpuMillis
+                || earlier.getMemoryMib() > memoryMib
+                || !devices.coversDemand(earlierDevices))
             && mayHaveTasks(record, version)) {
           cpuMillis = Math.max(cpuMillis, earlier.getCpuMillis());
           memoryMib = Math.max(memoryMib, earlier.getMemoryMib());
+          devices = devices.max(earlierDevices);
         }
         Resources size = spec.getTask().getResources();
         if (earlier.getCpuMillis() > size.getCpuMillis()
-            || earlier.getMemoryMib() > size.getMemoryMib()) {
+            || earlier.getMemoryMib() > size.getMemoryMib()
+            || !currentDevices.coversDemand(earlierDevices)) {
           boolean isBounded =
               version.getSpec().getType() != JobType.SYSTEM
                   && job.findVersion(version.getVersion() - 1) != null;
@@ -128,13 +171,15 @@ public record NamespaceUsage(
     long otherCount = slotCount - largeCount;
     Resources resources = spec.getTask().getResources();
     return spec.getType() == JobType.SYSTEM
-        ? new NamespaceUsage(1, 0, 0, cpuMillis, memoryMib)
+        ? new NamespaceUsage(1, 0, 0, cpuMillis, memoryMib, NamedCounts.NONE, devices)
         : new NamespaceUsage(
             1,
             largeCount * cpuMillis + otherCount * resources.getCpuMillis(),
             largeCount * memoryMib + otherCount * resources.getMemoryMib(),
             0,
-            0);
+            0,
+            devices.times(largeCount).plus(currentDevices.times(otherCount)),
+            NamedCounts.NONE);
   }
 
   private static long countSlots(JobSpec spec) {
@@ -155,12 +200,18 @@ public record NamespaceUsage(
     return memoryMib + memoryMibPerWorker * workerCount;
   }
 
+  public NamedCounts getTotalDevices(int workerCount) {
+    return devices.plus(devicesPerWorker.times(workerCount));
+  }
+
   NamespaceUsage replaceUsage(NamespaceUsage removed, NamespaceUsage added) {
     return new NamespaceUsage(
         jobCount - removed.jobCount + added.jobCount,
         cpuMillis - removed.cpuMillis + added.cpuMillis,
         memoryMib - removed.memoryMib + added.memoryMib,
         cpuMillisPerWorker - removed.cpuMillisPerWorker + added.cpuMillisPerWorker,
-        memoryMibPerWorker - removed.memoryMibPerWorker + added.memoryMibPerWorker);
+        memoryMibPerWorker - removed.memoryMibPerWorker + added.memoryMibPerWorker,
+        devices.minus(removed.devices).plus(added.devices),
+        devicesPerWorker.minus(removed.devicesPerWorker).plus(added.devicesPerWorker));
   }
 }

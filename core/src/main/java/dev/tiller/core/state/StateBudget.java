@@ -6,6 +6,7 @@ import dev.tiller.core.model.Affinity;
 import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.BudgetShares;
 import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.DeviceLimits;
 import dev.tiller.core.model.IdempotencyRecordOrBuilder;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -13,6 +14,7 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -46,6 +48,7 @@ public final class StateBudget {
   private static final long TASK_BYTES = 192;
   private static final long TASK_END_BYTES = 320;
   private static final long PORT_BYTES = 16;
+  private static final long DEVICE_BYTES = 320;
   private static final int JOB_BYTES = 768;
   private static final int VERSION_BYTES = 384;
   private static final int CHUNK_BYTES = 80;
@@ -347,7 +350,11 @@ public final class StateBudget {
   }
 
   private static long chargeAdmittedSlot(JobSpec spec) {
-    return SLOT_BYTES + PORT_BYTES * spec.getTask().getResources().getPortNamesCount();
+    Resources resources = spec.getTask().getResources();
+
+    return SLOT_BYTES
+        + PORT_BYTES * resources.getPortNamesCount()
+        + DEVICE_BYTES * DeviceLimits.countDevices(resources);
   }
 
   /** A string takes up to two bytes of heap for each serialized one. */
@@ -363,6 +370,7 @@ public final class StateBudget {
             + 3L * spec.getLabelsCount()
             + task.getResources().getPortNamesCount()
             + 3L * task.getResources().getPortMappingsCount()
+            + 2L * task.getResources().getDevicesCount()
             + 4L * (task.getArtifactsCount() + task.getVolumesCount())
             + task.getHealthCheck().getCommandCount()
             + spec.getPlacement().getDatacentersCount()
@@ -392,7 +400,9 @@ public final class StateBudget {
         ? 0
         : WORKER_BYTES
             + 2L * worker.getInfo().getSerializedSize()
-            + 6L * ELEMENT_BYTES * worker.getInfo().getAttributesCount()
+            + 6L
+                * ELEMENT_BYTES
+                * (worker.getInfo().getAttributesCount() + worker.getInfo().getDevicesCount())
             + UNCLAIMED_VOLUME_BYTES * worker.getUnclaimedVolumesCount()
             + LOST_TASK_BYTES * worker.getLostTasksCount();
   }

@@ -1,6 +1,8 @@
 package dev.tiller.core.state;
 
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.Device;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,7 @@ public final class WorkerState {
   private final int cpuCapacity;
   private final int memoryCapacity;
   private final int portCapacity;
+  private final NamedCounts deviceCapacity;
   private final TaskIndex tasks;
   private final char[] ports;
   private final int slotCount;
@@ -67,6 +71,7 @@ public final class WorkerState {
   private final int usedCpuMillis;
   private final int usedMemoryMib;
   private final int usedPortCount;
+  private final NamedCounts usedDevices;
 
   private WorkerState(
       Worker worker,
@@ -103,6 +108,7 @@ public final class WorkerState {
       this.cpuCapacity = info.getCpuMillis();
       this.memoryCapacity = info.getMemoryMib();
       this.portCapacity = info.getPortCount();
+
     } else {
       this.recordHash = sameRecord.recordHash;
       this.id = sameRecord.id;
@@ -132,6 +138,30 @@ public final class WorkerState {
     this.usedCpuMillis = usage.cpuMillis();
     this.usedMemoryMib = usage.memoryMib();
     this.usedPortCount = usage.portCount();
+    this.usedDevices = usage.devices();
+    this.deviceCapacity =
+        sameRecord != null && sameRecord.usedDevices.equals(usedDevices)
+            ? sameRecord.deviceCapacity
+            : countUsableDevices(info, tasks);
+  }
+
+  /** Leaves out each device that a task has under another kind, from an earlier registration. */
+  private static NamedCounts countUsableDevices(WorkerInfo info, TaskIndex tasks) {
+    List<Device> usable = new ArrayList<>(info.getDevicesList());
+    if (!usable.isEmpty()) {
+      TaskIndex.visitChanges(
+          TaskIndex.EMPTY,
+          tasks,
+          0,
+          (taskId, _, _, slot) -> {
+            for (Device held :
+                Objects.requireNonNull(Slots.findTask(slot, taskId)).getDevicesList()) {
+              usable.removeIf(
+                  device -> device.getPath().equals(held.getPath()) && !device.equals(held));
+            }
+          });
+    }
+    return NamedCounts.countDevices(usable);
   }
 
   public static WorkerState createIdle(Worker worker, long sequence) {
@@ -142,6 +172,7 @@ public final class WorkerState {
   public static WorkerState create(Worker worker, List<AssignedSlot> assignedSlots, long sequence) {
     WorkerState idle = createIdle(worker, sequence);
     List<TaskIndex.Entry> entries = new ArrayList<>(assignedSlots.size());
+    NamedCounts devices = NamedCounts.NONE;
     for (AssignedSlot assigned : assignedSlots) {
       Slot slot = assigned.slot();
       for (Task task : Slots.getLiveTasks(slot)) {
@@ -149,12 +180,13 @@ public final class WorkerState {
           boolean newest = task.getId() == idle.getNewestTaskId(slot);
           WorkerUsage usage = newest ? WorkerUsage.ofSlot(slot) : WorkerUsage.NONE;
           entries.add(new TaskIndex.Entry(task.getId(), assigned.jobName(), slot, usage));
+          devices = devices.plus(usage.devices());
         }
       }
     }
     entries.sort(Comparator.comparingLong(TaskIndex.Entry::taskId));
     TaskIndex tasks = TaskIndex.create(entries, 0);
-    WorkerUsage usage = tasks.sumUsage();
+    WorkerUsage usage = tasks.sumUsage().withDevices(devices);
     char[] ports =
         usage.portCount() == 0 ? UsedPorts.NONE : UsedPorts.collectPorts(assignedSlots, idle.id);
     return new WorkerState(worker, idle, tasks, ports, assignedSlots.size(), sequence, usage);
@@ -182,7 +214,7 @@ public final class WorkerState {
   }
 
   public WorkerUsage capacity() {
-    return new WorkerUsage(cpuCapacity, memoryCapacity, portCapacity);
+    return new WorkerUsage(cpuCapacity, memoryCapacity, portCapacity, deviceCapacity);
   }
 
   public WorkerInfo info() {
@@ -195,7 +227,7 @@ public final class WorkerState {
   }
 
   public WorkerUsage usage() {
-    return new WorkerUsage(usedCpuMillis, usedMemoryMib, usedPortCount);
+    return new WorkerUsage(usedCpuMillis, usedMemoryMib, usedPortCount, usedDevices);
   }
 
   /** Takes time in proportion to the worker's tasks. */
@@ -372,9 +404,12 @@ public final class WorkerState {
     return create(worker, slots(), assignmentVersion);
   }
 
-  /** Sums the usage in the index of tasks, without relying on the derived total. */
+  /**
+   * Sums the usage in the index of tasks, without relying on the derived total. The index has no
+   * devices, whose assignment reads the tasks themselves.
+   */
   public WorkerUsage sumUsage() {
-    return tasks.sumUsage();
+    return tasks.sumUsage().withDevices(usedDevices);
   }
 
   public WorkerState withUsage(WorkerUsage newUsage) {

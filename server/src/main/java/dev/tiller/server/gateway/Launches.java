@@ -2,6 +2,7 @@ package dev.tiller.server.gateway;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.tiller.core.model.DeviceLimits;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
@@ -74,6 +75,7 @@ final class Launches {
             volumeId != 0 && volumeId != task.getId() && !slot.getVolume().getCreationPending())
         .setNamespaceCreationId(state.getNamespaces().getCreationId(jobName))
         .addAllPorts(task.getPortsList())
+        .addAllDevices(task.getDevicesList())
         .setLeaseAfterSequence(task.getLeaseAfterSequence())
         .setReportsCheckFailures(
             spec.getTask().hasHealthCheck()
@@ -124,6 +126,7 @@ final class Launches {
   private static int getMaxBytes(TaskTemplate template, int portCount) {
     return MAX_HEADER_BYTES
         + MAX_PORT_BYTES * portCount
+        + DeviceLimits.MAX_DEVICE_BYTES * (int) DeviceLimits.countDevices(template.getResources())
         + template.getSerializedSize()
         + template.getContentBytes()
         // The tag and length of a chunk take less than its id.

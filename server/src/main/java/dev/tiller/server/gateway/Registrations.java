@@ -1,5 +1,7 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.model.Device;
+import dev.tiller.core.model.DeviceLimits;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.SlewedClocks;
@@ -43,7 +45,19 @@ final class Registrations {
       return "firstPort=%d and portCount=%d are no port range"
           .formatted(info.getFirstPort(), info.getPortCount());
     }
+    if (info.getDevicesCount() > DeviceLimits.MAX_DEVICE_COUNT
+        || info.getDevicesList().stream().map(Device::getPath).distinct().count()
+            < info.getDevicesCount()
+        || !info.getDevicesList().stream().allMatch(Registrations::isValidDevice)) {
+      return "a worker offers at most %d devices, each with a valid kind and its own path of at most %d bytes"
+          .formatted(DeviceLimits.MAX_DEVICE_COUNT, DeviceLimits.MAX_PATH_BYTES);
+    }
     return null;
+  }
+
+  private static boolean isValidDevice(Device device) {
+    return DeviceLimits.KIND.matcher(device.getKind()).matches()
+        && device.getPathBytes().size() <= DeviceLimits.MAX_PATH_BYTES;
   }
 
   private static boolean isWithin(int value, int maximum) {

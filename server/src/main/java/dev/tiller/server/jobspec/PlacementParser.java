@@ -33,7 +33,8 @@ final class PlacementParser {
 
   private static final List<String> DETECTED_ATTRIBUTES =
       List.of("name", "datacenter", "driver", "cgroups", "os", "arch", "version");
-  private static final Pattern META_ATTRIBUTE = Pattern.compile("meta\\.[A-Za-z0-9._/-]{1,128}");
+  private static final Pattern PREFIXED_ATTRIBUTE =
+      Pattern.compile("(meta|device)\\.[A-Za-z0-9._/-]{1,128}");
   private static final int MAX_VALUE_BYTES = 256;
   private static final int MAX_REPETITION_COUNT = 1000;
   private static final int MAX_REGEXP_INSTRUCTIONS = 500;
@@ -111,10 +112,11 @@ final class PlacementParser {
     if (attribute.startsWith("${") && attribute.endsWith("}")) {
       attribute = attribute.substring(2, attribute.length() - 1);
     }
-    if (!DETECTED_ATTRIBUTES.contains(attribute) && !META_ATTRIBUTE.matcher(attribute).matches()) {
+    if (!DETECTED_ATTRIBUTES.contains(attribute)
+        && !PREFIXED_ATTRIBUTE.matcher(attribute).matches()) {
       throw new InvalidFieldException(
           field,
-          "expected meta.KEY or one of %s, found %s"
+          "expected meta.KEY, device.KIND.KEY or one of %s, found %s"
               .formatted(String.join(", ", DETECTED_ATTRIBUTES), quoteValue(text)));
     }
     return attribute;

@@ -6,6 +6,7 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.Port;
+import dev.tiller.core.model.DeviceLimits;
 import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.ResourceLimits;
 import dev.tiller.core.model.Resources;
@@ -48,6 +49,9 @@ final class ResourceFields {
                 Fields.parseInteger(
                     "resources.processes", resources.processes(), 0, 1, MAX_PROCESS_COUNT));
     parseLimits(resources, builder);
+    builder.addAllDevices(
+        CountFields.parseCounts(
+            "resources.devices", resources.devices(), DeviceLimits.MAX_DEVICE_COUNT));
     List<Port> ports =
         Fields.parseList("resources.ports", resources.ports(), MAX_PORT_COUNT, (_, port) -> port);
     if (!ports.isEmpty()) {
@@ -79,7 +83,8 @@ final class ResourceFields {
         },
         resources.getMemoryLimitMib() == 0
             ? null
-            : Units.formatMemory(resources.getMemoryLimitMib()));
+            : Units.formatMemory(resources.getMemoryLimitMib()),
+        CountFields.formatCounts(resources.getDevicesList()));
   }
 
   private static void parseLimits(JobDefinition.Resources resources, Resources.Builder builder) {

@@ -57,6 +57,13 @@ public final class FeatureGate {
                   command.hasRotateSigningKey()
                       || command.getPutJob().getSpec().getTask().getHasIdentity()),
           new Feature("rotating the secrets key", Command::hasReencryptSecrets),
+          new Feature(
+              "resources.devices",
+              command ->
+                  command.getPutJob().getSpec().getTask().getResources().getDevicesCount() > 0),
+          new Feature(
+              "a quota of devices",
+              command -> command.getPutNamespace().getQuotaDevicesCount() > 0),
           new Feature("a release", Command::hasRelease),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 

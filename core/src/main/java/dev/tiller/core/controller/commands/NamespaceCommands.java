@@ -7,6 +7,7 @@ import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.NamedCount;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Release;
@@ -17,6 +18,8 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.NamespaceTable;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +69,11 @@ public final class NamespaceCommands {
     if (retained.getQuotaMemory() && stored.hasQuotaMemoryMib()) {
       merged.setQuotaMemoryMib(stored.getQuotaMemoryMib());
     }
+    Map<String, NamedCount> devices = new TreeMap<>();
+    Iterables.concat(stored.getQuotaDevicesList(), limits.getQuotaDevicesList())
+        .forEach(quota -> devices.put(quota.getName(), quota));
+    retained.getUnlimitedDeviceKindsList().forEach(devices::remove);
+    merged.clearQuotaDevices().addAllQuotaDevices(devices.values());
     if (retained.getMaxPriority() && stored.hasMaxPriority()) {
       merged.setMaxPriority(stored.getMaxPriority());
     }

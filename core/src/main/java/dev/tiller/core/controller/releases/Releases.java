@@ -7,6 +7,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
@@ -93,6 +94,7 @@ public final class Releases {
     return ChangeInput.newBuilder()
         .setSpec(spec.toBuilder().clearRestartId().build().toByteString())
         .addAllDependsOn(spec.getDependsOnList())
+        .addAllDevices(countDevices(state, spec).toEntries())
         .setCpuMillis(countSlots(state, spec) * spec.getTask().getResources().getCpuMillis())
         .setMemoryMib(countSlots(state, spec) * spec.getTask().getResources().getMemoryMib());
   }
@@ -115,7 +117,13 @@ public final class Releases {
     Resources resources = job.getSpec().getTask().getResources();
     long slotCount = countSlots(state, job.getSpec());
     return input.getCpuMillis() < slotCount * resources.getCpuMillis()
-        || input.getMemoryMib() < slotCount * resources.getMemoryMib();
+        || input.getMemoryMib() < slotCount * resources.getMemoryMib()
+        || !NamedCounts.of(input.getDevicesList()).coversDemand(countDevices(state, job.getSpec()));
+  }
+
+  private static NamedCounts countDevices(ClusterState state, JobSpec spec) {
+    return NamedCounts.of(spec.getTask().getResources().getDevicesList())
+        .times(countSlots(state, spec));
   }
 
   /** Returns whether {@code job} waits for workers, and has a static port. */

@@ -72,7 +72,8 @@ public final class Claim {
     return Ints.max(
         countMaxLostFits(added.cpuMillis(), job.demand.cpuMillis()),
         countMaxLostFits(added.memoryMib(), job.demand.memoryMib()),
-        countMaxLostFits(added.portCount(), job.demand.portCount()));
+        countMaxLostFits(added.portCount(), job.demand.portCount()),
+        (int) Math.ceil(added.devices().computeMaxRatio(job.demand.devices())));
   }
 
   private static int countMaxLostFits(int addedAmount, int demandedAmount) {

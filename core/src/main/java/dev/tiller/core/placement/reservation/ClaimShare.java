@@ -1,7 +1,9 @@
 package dev.tiller.core.placement.reservation;
 
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.WorkerUsage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -36,12 +38,12 @@ record ClaimShare(Claim claim, WorkerUsage free, int fitCount, int lostCount) {
         return false;
       }
     }
-    for (int index = 0; shares.size() > 1 && index < RESOURCES.size(); index++) {
+    for (ToIntFunction<WorkerUsage> resource : listSharedResources(shares)) {
       double neededAmount = 0;
       double usableAmount = 0;
       for (ClaimShare share : shares) {
         WorkerUsage demand = share.claim().job.demand;
-        double amount = RESOURCES.get(index).applyAsInt(demand);
+        double amount = resource.applyAsInt(demand);
         neededAmount += Math.min(1, share.getUtilization()) * share.fitCount() * amount;
         usableAmount = Math.max(usableAmount, Fit.countFits(share.free(), demand) * amount);
       }
@@ -50,5 +52,23 @@ record ClaimShare(Claim claim, WorkerUsage free, int fitCount, int lostCount) {
       }
     }
     return true;
+  }
+
+  private static List<ToIntFunction<WorkerUsage>> listSharedResources(List<ClaimShare> shares) {
+    if (shares.size() < 2) {
+      return List.of();
+    }
+    NamedCounts devices = NamedCounts.NONE;
+    for (ClaimShare share : shares) {
+      devices = devices.plus(share.claim().job.demand.devices());
+    }
+    if (devices.isEmpty()) {
+      return RESOURCES;
+    }
+    List<ToIntFunction<WorkerUsage>> resources = new ArrayList<>(RESOURCES);
+    devices
+        .getNames()
+        .forEach(kind -> resources.add(usage -> (int) usage.devices().getCount(kind)));
+    return resources;
   }
 }

@@ -190,8 +190,7 @@ public final class Claims {
       } else if (!hasSameUsage) {
         claim.fits.lowerCount(workerId, claim.countMaxLostFits(added));
       }
-      mayAdmitSystemTask |=
-          claim.job.isSystemJob && added != null && !Fit.coversDemand(added, WorkerUsage.NONE);
+      mayAdmitSystemTask |= claim.job.isSystemJob && added != null && added.hasNegativeAmount();
     }
   }
 

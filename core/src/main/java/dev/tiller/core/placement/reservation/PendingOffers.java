@@ -150,7 +150,7 @@ public final class PendingOffers {
     }
     pending.undecidedCapacity = remaining;
     // A negative amount means that the tasks also took capacity that was freed later.
-    if (!Fit.coversDemand(remaining, WorkerUsage.NONE)) {
+    if (remaining.hasNegativeAmount()) {
       pending.undecidedCapacity = null;
       pending.serialNumber = ++lastSerialNumber;
       pendingByWorker.putAndMoveToLast(worker.id(), pending);

@@ -3,13 +3,17 @@ package dev.tiller.server.http.endpoints;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
+import com.google.common.collect.Maps;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.NamespaceDefinition;
 import dev.tiller.client.model.NamespaceDefinition.Amounts;
 import dev.tiller.client.model.NamespaceInfo;
 import dev.tiller.client.model.Page;
+import dev.tiller.core.decision.Quotas;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteNamespace;
+import dev.tiller.core.model.NamedCount;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RetainedLimits;
 import dev.tiller.core.state.ClusterState;
@@ -18,13 +22,19 @@ import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.jobspec.CountFields;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.Units;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of namespaces. */
 public final class NamespaceEndpoints {
+  private static final Pattern DEVICE_QUOTA = Pattern.compile("[0-9]{1,9}|" + Amounts.UNLIMITED);
   private static final int MAX_WEIGHT = 1000;
   private static final long MAX_QUOTA_CORES = 1_000_000_000;
   private static final long MAX_QUOTA_TIB = 1_000_000;
@@ -103,16 +113,37 @@ public final class NamespaceEndpoints {
             namespace.hasQuotaCpuMillis() ? Units.formatCpu(namespace.getQuotaCpuMillis()) : null,
             namespace.hasQuotaMemoryMib()
                 ? Units.formatMemory(namespace.getQuotaMemoryMib())
-                : null);
+                : null,
+            formatDevices(namespace.getQuotaDevicesList()));
     return new NamespaceInfo(
         namespace.getName(),
-        quota.cpu() == null && quota.memory() == null ? null : quota,
+        Quotas.hasQuota(namespace) ? quota : null,
         namespace.hasMaxPriority() ? namespace.getMaxPriority() : null,
         usage.jobCount(),
         new Amounts(
             Units.formatCpu(usage.getTotalCpuMillis(workerCount)),
-            Units.formatMemory(usage.getTotalMemoryMib(workerCount))),
+            Units.formatMemory(usage.getTotalMemoryMib(workerCount)),
+            formatDevices(usage.getTotalDevices(workerCount).toEntries())),
         state.getNamespaces().getWeight(namespace.getName()));
+  }
+
+  private static @Nullable Map<String, String> formatDevices(List<NamedCount> entries) {
+    Map<String, String> counts = new TreeMap<>();
+    entries.forEach(entry -> counts.put(entry.getName(), Long.toString(entry.getCount())));
+    return counts.isEmpty() ? null : counts;
+  }
+
+  /** Returns the quotas by kind, sorted. */
+  private static Map<String, String> listDeviceQuotas(@Nullable Amounts quota) {
+    Map<String, String> devices =
+        new TreeMap<>(quota == null || quota.devices() == null ? Map.of() : quota.devices());
+    Fields.requireSize("quota.devices", devices.size(), CountFields.MAX_NAME_COUNT);
+    devices.forEach((kind, count) -> {
+      String field = "quota.devices." + CountFields.parseName("quota.devices", kind);
+      Fields.requireMatch(
+          field, Fields.requirePresent(field, count), DEVICE_QUOTA, "a number or unlimited");
+    });
+    return devices;
   }
 
   private static CompletableFuture<Acknowledgement> putNamespace(Exchange exchange) {
@@ -129,6 +160,8 @@ public final class NamespaceEndpoints {
             .setQuotaMemory(quota == null || quota.memory() == null)
             .setMaxPriority(definition.maxPriority() == null)
             .setWeight(definition.weight() == null);
+    retained.addAllUnlimitedDeviceKinds(
+        Maps.filterValues(listDeviceQuotas(quota), Amounts.UNLIMITED::equals).keySet());
     return Results.submitAndAcknowledge(
         exchange, createCommand(exchange, definition).setRetainedLimits(retained));
   }
@@ -144,6 +177,9 @@ public final class NamespaceEndpoints {
       namespace.setQuotaMemoryMib(
           Units.parseMemory("quota.memory", quota.memory(), 0, MAX_QUOTA_TIB));
     }
+    Maps.filterValues(listDeviceQuotas(quota), count -> !Amounts.UNLIMITED.equals(count))
+        .forEach((kind, count) ->
+            namespace.addQuotaDevices(NamedCounts.createEntry(kind, Long.parseLong(count))));
     if (definition.maxPriority() != null) {
       namespace.setMaxPriority(
           Fields.requireRange("max_priority", definition.maxPriority(), 0, 1000));

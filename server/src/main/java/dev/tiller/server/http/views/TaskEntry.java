@@ -8,6 +8,7 @@ import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.model.CheckFailure;
+import dev.tiller.core.model.Device;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
@@ -119,7 +120,10 @@ public sealed interface TaskEntry {
           slot.getFailureCount(),
           Namespaces.getNamespace(jobName),
           LeaseStates.isUnknown(state, task) ? true : null,
-          LeaseStates.isRenewed(state, task) ? null : leaseEnds.estimateEnd(state, task));
+          LeaseStates.isRenewed(state, task) ? null : leaseEnds.estimateEnd(state, task),
+          task.getDevicesCount() == 0
+              ? null
+              : task.getDevicesList().stream().map(Device::getPath).toList());
     }
 
     public Map<String, Integer> getPorts(ClusterState state) {
@@ -208,6 +212,7 @@ public sealed interface TaskEntry {
           emptyToNull(TaskText.ofDetail(end).formatFor(visibility)),
           failureCount,
           Namespaces.getNamespace(jobName),
+          null,
           null,
           null);
     }

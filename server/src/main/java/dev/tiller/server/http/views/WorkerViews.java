@@ -16,6 +16,7 @@ import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +60,13 @@ public final class WorkerViews {
         worker.hasDiskPressure(),
         worker.isRevoked(),
         worker.isCordoned(),
-        listMeta(info));
+        listMeta(info),
+        renderDevices(worker.capacity()),
+        renderDevices(worker.usage()));
+  }
+
+  private static @Nullable Map<String, Long> renderDevices(WorkerUsage amounts) {
+    return amounts.devices().isEmpty() ? null : amounts.devices().toMap();
   }
 
   /** Returns the value that the worker's {@code --meta} gives to {@code key}, or null. */

@@ -96,6 +96,12 @@ public final class AuditRecords {
     } else if (isPartial && !retained.getQuotaMemory()) {
       limits.add("memory=unlimited");
     }
+    namespace
+        .getQuotaDevicesList()
+        .forEach(quota -> limits.add("devices." + quota.getName() + "=" + quota.getCount()));
+    retained
+        .getUnlimitedDeviceKindsList()
+        .forEach(kind -> limits.add("devices." + kind + "=unlimited"));
     if (namespace.hasMaxPriority()) {
       limits.add("max_priority=" + namespace.getMaxPriority());
     }

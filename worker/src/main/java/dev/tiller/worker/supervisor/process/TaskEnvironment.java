@@ -6,6 +6,7 @@ import static dev.tiller.core.model.VariableReferences.SHELL_NAME;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import dev.tiller.core.model.Device;
 import dev.tiller.core.model.EnvFile;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Namespaces;
@@ -14,6 +15,7 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.sandbox.Sandbox;
 import dev.tiller.worker.wire.ExecSettings;
+import dev.tiller.worker.wire.NvidiaGpu;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,9 +67,23 @@ public final class TaskEnvironment {
       fixed.put("TILLER_PORT_" + name, Integer.toString(task.getListeningPort(index)));
       fixed.put("TILLER_HOST_PORT_" + name, Integer.toString(launch.getPorts(index)));
     }
+    for (Device device : launch.getDevicesList()) {
+      fixed.merge(
+          "TILLER_DEVICE_" + device.getKind().toUpperCase(Locale.ROOT),
+          device.getPath(),
+          TaskEnvironment::joinValues);
+      NvidiaGpu gpu = settings.getNvidiaGpusMap().get(device.getPath());
+      if (gpu != null) {
+        fixed.merge("CUDA_VISIBLE_DEVICES", gpu.getUuid(), TaskEnvironment::joinValues);
+      }
+    }
     variables.putAll(fixed);
     unexpanded.keySet().removeAll(fixed.keySet());
     new VariableExpander("env").expandVariables(unexpanded, variables);
+  }
+
+  private static String joinValues(String first, String second) {
+    return first + "," + second;
   }
 
   /** A later variable replaces an earlier one. */

@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.sandbox;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.core.model.TaskPaths;
 import dev.tiller.protocol.wire.TerminalSize;
 import dev.tiller.worker.supervisor.Directories;
@@ -68,6 +69,7 @@ public final class ContainerSandbox implements Sandbox {
   private final TaskEnvironment environment;
   private final Path directory;
   private final Path bundle;
+  private final ContainerDevices devices;
   private final MountTable table = new MountTable();
   private final ObjectNode config = JsonMapper.shared().createObjectNode();
 
@@ -89,6 +91,7 @@ public final class ContainerSandbox implements Sandbox {
         task.settings().getRootless()
             ? UserIds.forHostCommand(task.settings(), command)
             : users.mapToHost(containerIds);
+    this.devices = new ContainerDevices(task);
     this.environment = new TaskEnvironment(task, command, readImageVariables(), TASK_DIRECTORY);
   }
 
@@ -111,6 +114,7 @@ public final class ContainerSandbox implements Sandbox {
     ContainerRestrictions.addRestrictions(config.withObjectProperty("linux"));
     addRootFileSystem();
     addMounts();
+    devices.addHooks(config);
     // runc then creates no cgroup, and the container stays in that of its task.
     table.addBind(bundle.resolve("mounts/0/fs/cgroup"), CGROUP_DIRECTORY, false);
     table.addBind(bundle, Path.of(BUNDLE), false);
@@ -207,7 +211,7 @@ public final class ContainerSandbox implements Sandbox {
     if (!imageUser.homeDirectory().isEmpty()) {
       variables.put("HOME", imageUser.homeDirectory());
     }
-    for (JsonNode entry : image.getVariables()) {
+    for (JsonNode entry : Iterables.concat(image.getVariables(), devices.listVariables())) {
       String[] nameAndValue = entry.asString().split("=", 2);
       variables.put(nameAndValue[0], nameAndValue[nameAndValue.length - 1]);
     }
@@ -326,12 +330,18 @@ public final class ContainerSandbox implements Sandbox {
     addBind(task.getWorkDirectory(), TASK_DIRECTORY, false);
     List<Volume> volumes = new ArrayList<>(TaskVolumes.listVolumes(task, command));
     volumes.addAll(ContainerMounts.listMounts(task, downloads));
+    volumes.addAll(devices.listMounts());
     // A mount covers those before it. A link can lead a file's path into any directory.
     volumes.sort(
         Comparator.comparing((Volume volume) -> !Files.isDirectory(volume.source()))
             .thenComparingInt(volume -> TASK_DIRECTORY.resolve(volume.path()).getNameCount()));
     for (Volume volume : volumes) {
       table.addVolume(volume, stageMount(volume.source(), TASK_DIRECTORY.resolve(volume.path())));
+    }
+    for (var node : devices.listNodes().entrySet()) {
+      DeviceNodes.Source source =
+          DeviceNodes.prepareNode(task, node.getValue(), directory, hostIds);
+      table.addDevice(source, stageMount(source.path(), node.getKey()));
     }
   }
 

@@ -97,6 +97,11 @@ public final class HostSandbox implements Sandbox {
     for (Volume volume : volumes) {
       root.addVolume(volume, task.getWorkDirectory().resolve(volume.path()));
     }
+    DeviceNodes.listForeignNodes(task).forEach(root::denyDevice);
+    for (Path node : DeviceNodes.listOwnNodes(task)) {
+      hideUnsearchableAncestor(root, node);
+      root.addDevice(DeviceNodes.prepareNode(task, node, directory, ids), node);
+    }
     root.writeMountTable();
     rootFileSystem = root;
     return new Launch(directory, createUnprivilegedShell(), null);

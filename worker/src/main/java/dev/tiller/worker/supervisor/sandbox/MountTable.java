@@ -31,6 +31,11 @@ final class MountTable {
     addEntry("tiller", target, type, options);
   }
 
+  /** A copy is in the data directory, whose file system may have the option "nodev". */
+  void addDevice(DeviceNodes.Source source, Path target) {
+    addEntry("" + source.path(), target, "none", source.isCopy() ? "bind,nosuid,dev" : "bind");
+  }
+
   void addVolume(TaskVolumes.Volume volume, Path target) throws IOException {
     addBind(volume.source(), target, volume.readOnly());
     if (volume.subPath() != null) {

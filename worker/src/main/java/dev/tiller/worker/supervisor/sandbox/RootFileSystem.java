@@ -33,6 +33,10 @@ final class RootFileSystem {
 
   private record Hidden() implements Mount {}
 
+  private record Device(DeviceNodes.Source source) implements Mount {}
+
+  private record DeniedDevice() implements Mount {}
+
   private static final Path ROOT = Path.of("/");
 
   private final Path sandboxDirectory;
@@ -78,6 +82,15 @@ final class RootFileSystem {
     mounts.put(path, new Hidden());
   }
 
+  void addDevice(DeviceNodes.Source source, Path target) {
+    mounts.put(target, new Device(source));
+  }
+
+  /** Makes every attempt to open the worker's device node {@code path} fail, if it is visible. */
+  void denyDevice(Path path) {
+    mounts.put(path, new DeniedDevice());
+  }
+
   /** Creates the mount points, and writes the mount table. */
   void writeMountTable() throws IOException {
     NavigableMap<Path, Mount> added = new TreeMap<>();
@@ -85,14 +98,19 @@ final class RootFileSystem {
       Path path = entry.getKey();
       Map.Entry<Path, Mount> parent = findEnclosingMount(added, path);
       Mount mount = entry.getValue();
-      if (mount instanceof Hidden) {
+      if (mount instanceof Hidden || mount instanceof DeniedDevice) {
         if (parent == null || !(parent.getValue() instanceof HostPath) || !Files.exists(path)) {
           continue;
         }
-        mount =
-            Files.isDirectory(path)
-                ? new PrivateDirectory(createEmptyDirectory(), true)
-                : new HostPath(Path.of("/dev/null"), false);
+        if (mount instanceof DeniedDevice) {
+          // A read-only bind also has the option "nodev".
+          mount = new HostPath(path, true);
+        } else {
+          mount =
+              Files.isDirectory(path)
+                  ? new PrivateDirectory(createEmptyDirectory(), true)
+                  : new HostPath(Path.of("/dev/null"), false);
+        }
       }
       if (parent != null
           && (parent.getValue() instanceof Volume
@@ -103,7 +121,8 @@ final class RootFileSystem {
       }
       if (parent != null && parent.getValue() instanceof PrivateDirectory(Path source, _)) {
         boolean isFile =
-            (mount instanceof HostPath host && !Files.isDirectory(host.source()))
+            mount instanceof Device
+                || (mount instanceof HostPath host && !Files.isDirectory(host.source()))
                 || (mount instanceof Volume volume
                     && !Files.isDirectory(volume.definition().source()));
         createMountPoint(source, parent.getKey().relativize(path), isFile);
@@ -118,7 +137,8 @@ final class RootFileSystem {
         case Volume(TaskVolumes.Volume volume) -> table.addVolume(volume, resolveTarget(path));
         case FileSystem(String type, String options) ->
             table.addFileSystem(type, resolveTarget(path), options);
-        case Hidden _ -> throw new AssertionError(path);
+        case Device(DeviceNodes.Source source) -> table.addDevice(source, resolveTarget(path));
+        case Hidden _, DeniedDevice _ -> throw new AssertionError(path);
       }
       added.put(path, mount);
     }
