@@ -39,8 +39,10 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Changes one job at random, beside a schedule in the same quota, and checks every step. The system
@@ -105,6 +107,13 @@ class RandomRolloutTest {
       }
     }
     assertGoodVersionSucceeds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "N1340: a job with no more slots than canaries is promoted, also while workers are lost")
+  void systemCanariesAwaitPromotionWhileTheOtherWorkersAreLost() {
+    everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(228);
   }
 
   private static String describeJob(ClusterState state) {
