@@ -64,7 +64,7 @@ public final class ExecEndpoints {
         .thenCompose(task -> recordStart(exchange, task, input).thenApply(_ -> task))
         .thenCompose(task -> {
           if (input.getCommandCount() > 0) {
-            exchange.getSubmitter().checkClientIsWaiting();
+            exchange.checkClientIsWaiting();
           }
           return tasks.askWorker(exchange, task, LogRequest.newBuilder().setExec(input));
         })

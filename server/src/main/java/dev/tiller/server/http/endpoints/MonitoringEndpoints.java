@@ -96,7 +96,7 @@ public final class MonitoringEndpoints {
       throw new ProblemException(503, reason);
     }
     // Just after a pause, a write would be refused.
-    exchange.getSubmitter().checkClientIsWaiting();
+    exchange.checkClientIsWaiting();
     return OK;
   }
 }

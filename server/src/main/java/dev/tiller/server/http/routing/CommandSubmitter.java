@@ -8,7 +8,6 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.writes.AuditRecords;
 import dev.tiller.server.http.writes.ServerClock;
@@ -141,22 +140,13 @@ public final class CommandSubmitter {
                 : CompletableFuture.completedFuture(result));
   }
 
-  /** Throws if the client may have given up, so that the request could undo its later changes. */
-  public void checkClientIsWaiting() {
-    if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
-      throw ProblemException.createPaused();
-    }
-    deadline.requireNotPassed();
-    exchange.checkRequestIsOpen();
-  }
-
   private CompletableFuture<CommandResult> forwardItem(Command.Builder command, int itemNumber) {
     return forwardCommand(command, itemNumber)
         .thenApplyAsync(result -> requireSuccess(result, itemNumber), exchange.eventLoop);
   }
 
   CompletableFuture<CommandResult> forwardCommand(Command.Builder command, int itemNumber) {
-    checkClientIsWaiting();
+    exchange.checkClientIsWaiting();
     // The token may have expired while the body or a registry was awaited.
     Authenticator.requireUnexpired(exchange.getToken(), exchange.readWallMillis());
     String namespace =

@@ -8,6 +8,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.http.limits.ReadLane;
 import dev.tiller.server.http.messages.Caller;
 import dev.tiller.server.http.messages.Parameter;
@@ -57,6 +58,8 @@ public final class Exchange {
   final ServerNode node;
   final Executor eventLoop;
   final RequestResources resources;
+  private final LongSupplier pausedNanos;
+  private final ServerClock.Deadline deadline;
   private final @Nullable CommandSubmitter submitter;
   private final long startNanos = System.nanoTime();
   private @Nullable String entityTag;
@@ -85,6 +88,8 @@ public final class Exchange {
     this.node = node;
     this.eventLoop = eventLoop;
     this.resources = resources;
+    this.pausedNanos = pausedNanos;
+    this.deadline = deadline;
     if (route.role != null) {
       QueryParameters.checkNames(route, query);
     }
@@ -364,6 +369,15 @@ public final class Exchange {
 
   boolean isKeyRefused() {
     return write != null && write.isKeyRefused(node.getLocalState());
+  }
+
+  /** Throws if the client may have given up, so that the request could undo its later changes. */
+  public void checkClientIsWaiting() {
+    if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
+      throw ProblemException.createPaused();
+    }
+    deadline.requireNotPassed();
+    checkRequestIsOpen();
   }
 
   /** Throws once the client has closed the request. Thread-safe. */
