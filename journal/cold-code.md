@@ -75,6 +75,24 @@ host unasked, and training before each start would add a minute to an outage aft
 it is one step of the installation, `tiller train`, and a server works without it. The rehearsal stays,
 because a follower does not initialize the controller's classes.
 
+### In the archive
+
+That step took two minutes on each server after each upgrade. `bin/dist` now runs it once, and the archive has the cache: 113 MB, which makes it 82 MB compressed.
+
+| Option | Why not, or why |
+|---|---|
+| In the background, at the first start | One training took 600 CPU-s, and its largest process 8 GB. On a production host that is the load of a slow server, and the installation is not writable |
+| No cache | An empty server served after 4.0 s without it and 1.8 s with it, in one run each on a busy machine. [At full size](restart-phases.md#with-merged-replay-and-mapped-parts) it saves about 2 s |
+| **In the archive** | It fits only the JDK that built it. Operators build the archive themselves, and `tiller train` remains for any other JDK |
+
+Three things had tied a cache to its machine:
+
+- Its name had the JDK's path. It now has the vendor, version and architecture.
+- The JVM expands `lib/*` in the order of the directory, and rejects a cache that was made with another order. The launcher now lists the jars.
+- JDK 25 stores machine code for its call adapters, and runs it without checking the processor ([adoptium-support 1507](https://github.com/adoptium/adoptium-support/issues/1507)). That is turned off.
+
+An archive that was unpacked elsewhere started with `-XX:AOTMode=on`, which fails if the cache is rejected. It was not tried on another processor.
+
 ## Whether the rehearsal still pays
 
 With the trained cache, on real machines, the same seed and a leader that is killed in second 15. One run each, in ms.

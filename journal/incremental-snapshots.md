@@ -1,5 +1,7 @@
 # Snapshots that write only changed content
 
+Parts have since gained [the changed jobs](snapshot-rounds.md), and [are mapped](mapped-content.md).
+
 ## Problem
 
 In `large-specs` every server hashed and wrote about 600 MB of chunks every 10 s, although a chunk never changes. On real
