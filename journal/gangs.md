@@ -56,3 +56,16 @@ The victims of all tasks are checked in one step, and then stopped one worker at
 - In 20380, a job left to another what that one's victims had freed, which is the fix of N960.
 
 The checker now exempts exactly a task that would leave too little for an earlier gang that fits, and a job that has victims on another worker. With that, 21658 and 22090 pass too. It does not time a gang's own wake-up; `GangPlacementTest` does.
+
+## Measurements
+
+`run mixed-wave --scale 0.1 --with gangs` has 200 waiting gangs of up to 120 kinds, and two measured gangs of 100 tasks. The machine was overloaded in both runs, so they say nothing about the wave's latency.
+
+| Run | Last start after the gang fitted | Violations | Leader's thread, µs of CPU for a change |
+|---|---|---|---|
+| Load average about 35 on 32 cores | 174 and 460 ms | None | Not recorded |
+| Load average about 130 | 1.8 and 3.6 s | One `partial_gang`: 27 of a gang's 100 tasks started over 5 s after its first, during the setup | 575, and 519 in a simultaneous run without gangs |
+
+In the controller alone, 2,000 waiting gangs that use all 128 counts raise the counted work of small jobs by 40% (`GangPlacementTest`). Listing the counts of narrow classes at their workers, as for blocked jobs, would remove most of that; it is not built.
+
+**Full size is not measured.** The one attempt ended at its timeout of 300 s, which included the training of the servers' cache on a host that withheld CPU. So neither target, a gang of 1,000 within 1 s and the wave's latency beside 2,000 waiting gangs, has been shown.

@@ -49,3 +49,6 @@ Both seeds pass at 393d576c, and fail at 69bec94a, where they were traced. Ranki
 ## Cost
 
 `core.placement` and the five planner files that read holds went from 5,936 to 5,899 lines. `Holds` went from 494 lines to two files, and the ledger's own file took code from four others.
+
+`tiller-bench loop --scale 0.1`, three alternate runs on a busy machine: the deciding thread took 184, 162 and 174 µs of CPU for a change before, and 169, 176 and 121 µs after. That is noise, and no gain is claimed.
+Allocation rose from 76.5 to 76.9 kB. The first pair's digests were compared, and are equal. That workload has no blocked job, so it does not measure holds.

@@ -315,6 +315,28 @@ class GangPlacementTest {
     assertThat(fixture.getTasks("gang")).hasSize(1024);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 50})
+  void gangOfAThousandTasksHoldsItsWorkersOnceAndStartsWithoutDelay(int otherPriority) {
+    fleet.addWorkers(1_100, 1000, "dc1");
+    fleet.runJob(createBatch("other", 1_000, 1000).setPriority(otherPriority));
+    fixture.putJob(createGang("gang", 1_000, 1000));
+    advanceSeconds(3);
+    assertThat(countHeldWorkers()).isEqualTo(1_000);
+    var workers = fixture.getState().getWorkers();
+    advanceSeconds(5);
+    assertThat(fixture.getState().getWorkers()).isSameAs(workers);
+
+    fleet.reportEnds(
+        fixture.getTasks("other").stream()
+            .filter(task -> fleet.getWorker(task.getWorkerId()).hasHold())
+            .toList(),
+        StopReason.COMPLETED);
+
+    assertThat(fixture.getTasks("gang")).hasSize(1_000);
+    assertThat(countHeldWorkers()).isZero();
+  }
+
   @Test
   void waitingGangsAddLittleToTheWorkOfOtherChanges() {
     long aloneWork = new GangPlacementTest().measureWorkOfSmallJobs(0);
