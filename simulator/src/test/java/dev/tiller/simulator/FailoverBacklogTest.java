@@ -39,6 +39,33 @@ class FailoverBacklogTest extends DirectedTest {
     assertThat(burst.getLast().endNanos - burst.getFirst().endNanos).isLessThan(200 * MILLISECOND);
   }
 
+  /** The new leader is slower than the wave for about 0.4 s, as one with uncompiled code is. */
+  @Test
+  @ExpectedToFail(
+      value = "N1012: the backlog of a slow leader's replacement outlasts the target",
+      withExceptions = AssertionError.class)
+  void changesAreAnsweredWithinHalfASecondWhenTheLeadersNetworkTurnsSlow() {
+    startCluster(5, 2);
+    cluster.runFor(5 * SECOND);
+    cluster.costs = WorkCosts.TYPICAL.multiplyBy(3);
+    var load = new ChangeLoad(cluster, 10_000);
+    var _ = load.runLoad(CHANGES_PER_SECOND, SECOND / 2);
+    Runnable heal =
+        faults.degradeTraffic(
+            List.of(cluster.findLeader().hostId), faults.getHostIds(), 0, 100 * MILLISECOND);
+    cluster.events.scheduleAction(
+        250 * MILLISECOND, () -> cluster.costs = WorkCosts.TYPICAL.multiplyBy(15));
+    cluster.events.scheduleAction(
+        650 * MILLISECOND, () -> cluster.costs = WorkCosts.TYPICAL.multiplyBy(3));
+
+    List<Submission> changes = load.runLoad(CHANGES_PER_SECOND, SECOND);
+    load.waitUntilAnswered();
+    heal.run();
+    cluster.costs = WorkCosts.TYPICAL;
+
+    assertThat(ChangeLoad.getMaxLatencyNanos(changes)).isLessThan(500 * MILLISECOND);
+  }
+
   /** Returns the answered changes of the burst. The new leader is slower than the load. */
   private List<Submission> submitBurstAfterFailover(int changeCount) {
     startCluster(3, 2);

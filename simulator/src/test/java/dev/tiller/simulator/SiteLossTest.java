@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss of a site with the leader, a follower and a third of the workers. */
 class SiteLossTest extends DirectedTest {
@@ -71,6 +72,25 @@ class SiteLossTest extends DirectedTest {
     assertThat(low.getMax()).isLessThan(25 * SECOND);
     assertThat(high.getCount() + low.getCount()).isEqualTo(lostCount);
     heal.run();
+  }
+
+  /** The new leader is slower than the wave at first, as one with uncompiled code is. */
+  @Test
+  @ExpectedToFail(
+      value = "N1002: a task that is placed on a lost worker passes the new leader's backlog twice",
+      withExceptions = AssertionError.class)
+  void changesFromOneSecondAfterTheLossStartWithinASecondBehindABacklog() {
+    startFleet(1, 150);
+    Runnable heal = loseSite();
+    cluster.costs = WorkCosts.TYPICAL.multiplyBy(6);
+    submitJobs(2 * SECOND, MILLISECOND / 2);
+    cluster.costs = WorkCosts.TYPICAL.multiplyBy(2);
+    submitJobs(SECOND, MILLISECOND / 2);
+    cluster.costs = WorkCosts.TYPICAL;
+    cluster.runFor(23 * SECOND);
+    heal.run();
+
+    assertThat(measureStarts(lossNanos + SECOND, Long.MAX_VALUE).getMax()).isLessThan(SECOND);
   }
 
   private void startFleet(long seed, int workerCount) {
