@@ -33,3 +33,24 @@ In the next 100 ms about 20 compiled methods of the new leader's thread were deo
 
 One election took 41 ms, and the followers saw the close up to 4 ms apart, so a refused pre-vote seemed to wait for its repetition. A voter was made to answer again once it lost the leader.
 Three traced elections had no such refusal, and the change let a stale request depose a leader in `ElectionTest`. It was not committed.
+
+## With mixed jobs
+
+Full size on 32 quiet cores, with the leader killed twice in each of four runs. **These servers had rejected their ahead-of-time cache** (N1140), which we noticed only afterwards; `-XX:StartFlightRecording` has the same effect.
+
+| Phase | ms, in eight failovers |
+|---|---|
+| Detection, by the closed connection | 52 to 68 |
+| Election, until the new leader has built its controller | 54 to 90 |
+| Its first decision | 100 to 145 |
+| The backlog of commands | 109 to 197 |
+| The slowest acknowledgement; the slowest start, in each run | 350 to 466; 717 to 1,074 |
+
+The scan of all jobs is not the cause: it had at most 4 of 79 to 100 samples of the leader's threads in that time. Nor are the clients, whose slowest acknowledgements end with the backlog.
+**The new leader runs cold code.** In its first 0.4 s the JVM deoptimized 450 to 490 times, compiled about 900 methods, loaded 120 to 200 classes, and was in the interpreter in 25 to 35% of the samples.
+The slowest starts are acknowledged with the backlog, and then need further rounds through that leader.
+
+A slow leader (N1012) ends in the same backlog: detection took 222 ms, the election 75, the first decision 126 and the backlog 267, and the slowest start 1,129 ms.
+A former leader also invited its clients back at once, a second before it left service as slow. It now waits 2 s (`LeaderOffload`); that run already had this change, so it is not the cause of the maximum.
+
+On a starved machine, and in a cluster too small for the warm-up, a new leader's thread stalled three times for 1.1 s, and it was replaced as stuck. In that run of `slow-disks`, writes resumed after 17.6 s instead of 10.6 s.

@@ -77,7 +77,7 @@ class SiteLossTest extends DirectedTest {
   /** The new leader is slower than the wave at first, as one with uncompiled code is. */
   @Test
   @ExpectedToFail(
-      value = "N1002: a task that is placed on a lost worker passes the new leader's backlog twice",
+      value = "N1002: the new leader's backlog lasts beyond the first second",
       withExceptions = AssertionError.class)
   void changesFromOneSecondAfterTheLossStartWithinASecondBehindABacklog() {
     startFleet(1, 150);
