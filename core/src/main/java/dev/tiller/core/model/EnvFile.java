@@ -2,6 +2,7 @@ package dev.tiller.core.model;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,9 @@ public final class EnvFile {
   private static final Pattern COMMENT = Pattern.compile("(?s)[ \\t]#.*");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[\"\\\\/bfnrt])");
 
+  /** Rendered text may also have task ids between single NUL characters. */
+  private static final Pattern PLACEHOLDER = Pattern.compile("\0\0\\$([^\0]++)\0");
+
   private final String text;
   private final Matcher matcher;
   private int position;
@@ -39,6 +43,55 @@ public final class EnvFile {
    */
   public static Map<String, String> parseVariables(String text) {
     return new EnvFile(text).parseLines();
+  }
+
+  /** Returns the text that stands for the value of {@code key} in {@link #replacePlaceholders}. */
+  public static String createPlaceholder(String key) {
+    return "\0\0$" + key + "\0";
+  }
+
+  /**
+   * Inserts the values of the placeholders. A variable that contains one is quoted, so that it gets
+   * the value unchanged. A comment gets nothing, and any other line gets the value as its text.
+   *
+   * @throws IllegalArgumentException if the quotes of a variable are malformed
+   */
+  public static String replacePlaceholders(String text, UnaryOperator<String> getValue) {
+    return new EnvFile(text).rewriteLines(getValue);
+  }
+
+  private String rewriteLines(UnaryOperator<String> getValue) {
+    var output = new StringBuilder(text.substring(0, position));
+    while (position < text.length()) {
+      if (consumeMatch(IGNORED_LINE)) {
+        output.append(insertValues(matcher.group(), _ -> ""));
+      } else if (consumeMatch(ASSIGNMENT)) {
+        output.append(matcher.group());
+        int start = position;
+        String value = parseValue();
+        output.append(
+            PLACEHOLDER.matcher(value).find()
+                ? quoteValue(insertValues(value, getValue)) + "\n"
+                : insertValues(text.substring(start, position), _ -> ""));
+      } else {
+        var _ = consumeMatch(PLAIN_VALUE);
+        output.append(insertValues(matcher.group(), getValue));
+      }
+    }
+    return output.toString();
+  }
+
+  private static String insertValues(String text, UnaryOperator<String> getValue) {
+    return PLACEHOLDER
+        .matcher(text)
+        .replaceAll(placeholder -> Matcher.quoteReplacement(getValue.apply(placeholder.group(1))));
+  }
+
+  /** Prefers single quotes, which a shell reads in the same way. */
+  private static String quoteValue(String value) {
+    return value.indexOf('\'') < 0
+        ? "'" + value + "'"
+        : '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 
   private Map<String, String> parseLines() {

@@ -8,6 +8,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.model.TaskAddress;
+import dev.tiller.core.model.EnvFile;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
@@ -154,7 +155,11 @@ final class InputRenderer {
         if (!templateSecrets.containsKey(name)) {
           templateSecrets.put(name, readSecret(name, secretBudget));
         }
-        values.put(FileTemplate.SECRET_PREFIX + name, templateSecrets.get(name).toStringUtf8());
+        values.put(
+            FileTemplate.SECRET_PREFIX + name,
+            file.getEnv()
+                ? EnvFile.createPlaceholder(name)
+                : templateSecrets.get(name).toStringUtf8());
       }
       if (!template.getExportSections().isEmpty()) {
         sources.addExports();
@@ -185,6 +190,9 @@ final class InputRenderer {
             Lists.transform(addresses, address -> toValues(address, marksTaskIds)));
       }
       String text = template.render(values, outputBudget);
+      if (file.getEnv()) {
+        text = EnvFile.replacePlaceholders(text, this::chargeSecret);
+      }
       ByteString content =
           ByteString.copyFromUtf8(hasMarks ? FileVariances.removeMarks(text, variance) : text);
       if (hasMarks || variance.getLacksAddress()) {
@@ -201,6 +209,13 @@ final class InputRenderer {
       inputs.addFiles(
           file.toBuilder()
               .setContentBytes(contentsByHash.asMap().computeIfAbsent(hash, _ -> content)));
+    }
+
+    /** Returns the value of a secret that a template has read, and counts it as output. */
+    private String chargeSecret(String name) {
+      ByteString value = templateSecrets.getOrDefault(name, ByteString.EMPTY);
+      outputBudget.addBytes(value.size());
+      return value.toStringUtf8();
     }
 
     void addIdentity(InlineFile file, TaskIdentity identity) {

@@ -182,6 +182,7 @@ final class InputFixture {
             .setCpuMillis(10_000_000)
             .setMemoryMib(10_000_000)
             .addAttributes(Capabilities.createAttribute(Capabilities.INPUTS))
+            .addAttributes(Capabilities.createAttribute(Capabilities.TASK_CONFIGURATION))
             .setFirstPort(20_000)
             .setPortCount(10_000);
     decideBatch(
