@@ -25,6 +25,30 @@ class GangCliTest {
       JsonNode first = cli.readJson("task", "list", "--job=allreduce").get(0);
       assertThat(cli.runSuccessfully("task", "logs", first.get("id").asLong()).toString())
           .contains("sum 14");
+
+      checkOnlyFailedTasksAreReported(cli);
     }
+  }
+
+  /** N1322. Slot 0 fails once slot 1 has had the time to complete, which stops the other slots. */
+  private static void checkOnlyFailedTasksAreReported(Cli cli) throws Exception {
+    Path file =
+        cli.writeFile(
+            "failing.yaml",
+            """
+            name: failing
+            type: batch
+            count: 5
+            gang: true
+            resources: {cpu: 10m, memory: 32MiB}
+            restart: {attempts: 2, delay: 1s}
+            command: [sh, -c, 'case $TILLER_SLOT in 0) sleep 1; exit 3;; 1) ;; *) exec sleep 600;; esac']
+            """);
+
+    Cli.Result result = cli.runCommand("job", "run", "--wait", file);
+
+    assertThat(result.stderr().lines().filter(line -> line.contains("task logs --stderr")))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("failed, exit code 3"));
   }
 }

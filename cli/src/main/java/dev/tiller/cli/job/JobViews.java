@@ -57,6 +57,7 @@ final class JobViews {
         .addColumn("Priority", JobSummary::priority)
         .addColumn("Labels", JobSummary::labels)
         .addColumn("Count", JobSummary::count)
+        .addColumn("Parallelism", _ -> detail.definition().parallelism())
         .addColumn("Tasks", JobProgress::describeTasks)
         .addColumn("Rollout", job -> describeRollout(job.rollout()))
         .addColumn(

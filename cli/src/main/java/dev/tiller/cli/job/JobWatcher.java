@@ -16,6 +16,7 @@ import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.TaskInfo;
@@ -208,7 +209,7 @@ final class JobWatcher {
     if (job != null
         && goal != Goal.STOPPED
         && (job.tasks().failed() > 0 || progress.phase() == Phase.FAILED)) {
-      reportTaskFailures(watch);
+      reportTaskFailures(watch, job.type());
     }
     watch.progress = progress;
     String suffix = progress.phase() == Phase.SUCCEEDED ? " [done]" : "";
@@ -216,14 +217,14 @@ final class JobWatcher {
         "%s: %s%s".formatted(JobViews.formatName(watch.change), progress.description(), suffix));
   }
 
-  private void reportTaskFailures(Watch watch) {
+  private void reportTaskFailures(Watch watch, JobType type) {
     if (watch.reportedTaskIds.size() == MAX_REPORTED_TASK_FAILURES) {
       return;
     }
     for (TaskInfo task :
         listIfPresent(watch, Api.listJobTasks(watch.change.name(), TaskState.STOPPED))) {
       if (task.jobVersion() == watch.change.version()
-          && task.failureCount() > 0
+          && isFailure(task, type)
           && watch.reportedTaskIds.size() < MAX_REPORTED_TASK_FAILURES
           && watch.reportedTaskIds.add(task.id())) {
         Output.printProgress(
@@ -232,5 +233,12 @@ final class JobWatcher {
                     task.job(), task.id(), task.worker(), TaskViews.describeEnd(task), task.id()));
       }
     }
+  }
+
+  /** A slot keeps its count of failures when it completes, and a gang's slots share one count. */
+  private static boolean isFailure(TaskInfo task, JobType type) {
+    return task.failureCount() > 0
+        && !"peer_stopped".equals(task.stopReason())
+        && !(type == JobType.BATCH && "completed".equals(task.stopReason()));
   }
 }
