@@ -18,6 +18,16 @@ Two consequences were not obvious:
 - **A successor in place is a start too.** One file can lower `parallelism` from 32 to 8 and quadruple `cpu`, at the same quota. Replacing all 32 tasks in place would have used four times the quota.
 - **The quota's excess assumed that slots from `count` up are surplus.** With a limit, any index may run, so such a job is charged the larger of its limit and what its tasks hold.
 
+**Last attempts run at the end.** An independent tester (a model) saw slot 3 of 30 fail after 1 s, and get its second and last attempt only after slot 29. The manual said that the lowest waiting slot starts.
+The cause is the rule of S18: a last attempt is requested after the slots that need not avoid its worker, and an array has such slots until its end.
+
+| Attempt | Result |
+|---|---|
+| Apply that order only among the lowest slots that the allowance covers | Slot 0 ran next, on another worker, in two tests. But by reading, a last attempt that waits for another worker's batch task then uses up a position, so `parallelism` of them stall the array beside an idle worker |
+| The same, with the old order while the job is blocked | The array stalled in a test: recording a blocked reason gives the job no pass, so its request stays |
+
+The old order loses no throughput, so it stays, and the manual now states it. `lastAttemptThatWaitsForAnotherWorkerLetsHigherSlotsStart` guards against the stall.
+
 ## `job restart --failed`
 
 Clearing each failed slot would write up to 100,000 records in one entry. The job has a counter instead, and a slot's failures count only if they carry its current value.

@@ -93,6 +93,24 @@ class BatchArrayTest {
   }
 
   @Test
+  void lastAttemptThatWaitsForAnotherWorkerLetsHigherSlotsStart() {
+    spec.setCount(3).setParallelism(1).getRestartBuilder().setMaxAttempts(2).setDelayMs(1_000);
+    spec.getRestartBuilder().setMaxDelayMs(1_000);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(10_000);
+    fixture.putJob(spec.clone().setName("other").setCount(1));
+    submitJob();
+    endTasks(StopReason.FAILED, 0);
+    fixture.advanceBy(2_000);
+
+    endTasks(StopReason.COMPLETED, 1);
+    assertThat(listLiveIndexes()).containsExactly(2);
+
+    fleet.reportEnds(fixture.getTasks("other"), StopReason.COMPLETED);
+    endTasks(StopReason.COMPLETED, 2);
+    assertThat(listLiveIndexes()).containsExactly(0);
+  }
+
+  @Test
   void changedLimitStopsNoTask() {
     submitJob();
     spec.setParallelism(4);

@@ -55,11 +55,16 @@ class EnvTemplateTest {
     assertThat(renderVariables(template, secret))
         .isEqualTo(
             Map.of(
-                "PLAIN", secret,
-                "URL", "db://app:" + secret + "@db",
-                "SINGLE", secret,
-                "DOUBLE", "é" + secret,
-                "FIXED", "1"));
+                "PLAIN",
+                secret,
+                "URL",
+                "db://app:" + secret + "@db",
+                "SINGLE",
+                secret,
+                "DOUBLE",
+                "é" + secret,
+                "FIXED",
+                "1"));
   }
 
   @Test
