@@ -29,6 +29,7 @@ The state budget still counts every chunk, because all are in the heap after a f
 | A part is deleted | The mapping stays valid, and the next snapshot writes everything again |
 | A byte changes | Each chunk has a checksum. A worker hashes what it gets, and every other read throws. The next snapshot fails, which now starts a full scrub, and the server reloads its state from a peer |
 | The same, when the leader reads it | It throws an `Error`, which ends the server. An exception would quarantine the job, on all servers, for the fault of one disk |
+| The same, when a request reads it | The server answers 503 and ends. At first it answered 500, which clients do not repeat elsewhere: on real servers that lasted for 78 s, until the next full scrub |
 | A part is truncated, or a page is unreadable | The JVM turns the signal into an `InternalError`, which ends the server; its next start finds the damage. Checksums are computed on copies, because the JVM does not guard its CRC instruction |
 | The disk stalls, and a page was evicted | The reading thread waits, and the others at the next collection. The JVM's own code is mapped from files too. Peers treat it as a paused server |
 

@@ -98,8 +98,9 @@ class MappedSnapshotTest {
       damage.applyTo(channel);
     }
 
-    // The server may reload its state or exit at any time, so any number of reads may fail.
-    var _ = countFailedReads(cluster, serverId, Duration.ofMillis(200));
+    // The client prefers no server, and must get every answer from one of them.
+    assertThat(countFailedReads(cluster.getClientConfig().withTimeout(TIMEOUT))).isZero();
+    var _ = countFailedReads(cluster, serverId, Duration.ofMillis(100));
     cluster.killServer(serverId);
     cluster.startServer(serverId);
     cluster.waitUntilServing(TIMEOUT);
@@ -125,8 +126,11 @@ class MappedSnapshotTest {
   /** Reads every job from one server, and checks each answer. */
   private int countFailedReads(LocalCluster cluster, int serverId, Duration timeout) {
     ClientConfig all = cluster.getClientConfig();
-    var config =
-        new ClientConfig(List.of(all.servers().get(serverId - 1)), all.token(), null, timeout);
+    return countFailedReads(
+        new ClientConfig(List.of(all.servers().get(serverId - 1)), all.token(), null, timeout));
+  }
+
+  private int countFailedReads(ClientConfig config) {
     int failedCount = 0;
     try (var client = new TillerClient(config)) {
       for (Map.Entry<String, String> expected : expectedFiles.entrySet()) {

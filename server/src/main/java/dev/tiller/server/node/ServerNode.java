@@ -168,6 +168,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     stateListener.run();
   }
 
+  /** Ends the server, which cannot continue. */
+  public void failServer(String reason) {
+    context.environment().failServer(reason);
+  }
+
   public int getMaxLeaseMillis() {
     return context.environment().getMaxLeaseMillis();
   }

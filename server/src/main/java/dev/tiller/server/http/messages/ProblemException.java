@@ -1,10 +1,12 @@
 package dev.tiller.server.http.messages;
 
+import com.google.common.base.Throwables;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Problem;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.server.admission.RefusedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOError;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,12 @@ public final class ProblemException extends RuntimeException {
     return status == 401 ? createUnauthorized() : new ProblemException(status, result.getMessage());
   }
 
+  /** Returns whether {@code failure} comes from a mapped file that is overwritten or unreadable. */
+  public static boolean isFileFailure(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> cause instanceof IOError || cause instanceof InternalError);
+  }
+
   /** Describes any failure of a request, and logs one that is a fault of the server. */
   public static Problem describeFailure(Throwable failure) {
     return switch (failure) {
@@ -113,6 +121,8 @@ public final class ProblemException extends RuntimeException {
               invalid.getField().isEmpty() ? null : invalid.getField());
       case RejectedExecutionException _ ->
           createProblem(503, "the server is stopping", false, null);
+      case Error error when isFileFailure(error) ->
+          createProblem(503, "this server cannot read its snapshot", true, null);
       default -> {
         logger.error("request failed", failure);
         yield createProblem(500, "internal error; see the server's log", true, null);

@@ -4,6 +4,7 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
 import com.google.common.collect.MapMaker;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.client.ApiHeaders;
@@ -371,6 +372,10 @@ public final class Router implements Handler<HttpServerRequest> {
         } else {
           scheduleProblem(failure);
         }
+      }
+      if (ProblemException.isFileFailure(failure)) {
+        // The next start finds the damaged file, and recovers from the peers.
+        node.failServer("a request cannot read the snapshot: " + Throwables.getRootCause(failure));
       }
     }
 
