@@ -82,7 +82,7 @@ That step took two minutes on each server after each upgrade. `bin/dist` now run
 | Option | Why not, or why |
 |---|---|
 | In the background, at the first start | One training took 600 CPU-s, and its largest process 8 GB. On a production host that is the load of a slow server, and the installation is not writable |
-| No cache | An empty server served after 4.0 s without it and 1.8 s with it, in one run each on a busy machine. [At full size](restart-phases.md#with-merged-replay-and-mapped-parts) it saves about 2 s |
+| No cache | An empty server served after 4.0 s without it and 1.8 s with it, in one run each on a busy machine. Its absence adds 0.9 s to the first two phases of [a restart at full size](restart-phases.md#with-merged-replay-and-mapped-parts) |
 | **In the archive** | It fits only the JDK that built it. Operators build the archive themselves, and `tiller train` remains for any other JDK |
 
 Three things had tied a cache to its machine:

@@ -104,7 +104,40 @@ The reference has a snapshot of 32 MB and 6,400 entries; the large one about 650
 - **Other wrong guesses.** I expected the short apply queue to leave the replica thread idle, but alone it is busy throughout the replay. Building the listener's TLS context
   on another thread showed no gain. Neither did `-Xmn600m`, small pages, `-XX:Tier3DelayOn=0`, or compiler threads of lower priority. C1 alone replayed in 1.2 to 1.6 s instead of 0.8 to 0.9.
 
+## With merged replay and mapped parts
+
+Full-size `mixed-wave` on a 32-vCPU EPYC virtual machine, with a follower that is killed for 5 s, a leader that is killed for 20 s, and a power loss of all five. Each build had one run on its own
+machine, except that the first two shared one. Times are in seconds, from the servers' logs. *Load* is what remains of it after the files.
+
+| Fault | Build | JVM, components | Files | Load | Replay, catch-up, readiness | Total |
+|---|---|---|---|---|---|---|
+| Follower | `393d576c` | 0.9 | 0.4 | 1.9 | 5.1 | 8.3 |
+| | [Merged replay](merged-replay.md) | 0.9 | 0.4 | 2.5 | 1.5 | 5.3 |
+| | All changes, **without the cache**; two restarts | 2.1, 1.7 | 0.9, 0.5 | 0.5, 0.7 | 3.1, 1.6 | 6.5, 4.5 |
+| Leader | `393d576c` | 0.8 | 0.4 | 2.6 | 4.3 | 8.1 |
+| | Merged replay | 0.8 | 0.5 | 2.7 | 1.6 | 5.5 |
+| | All changes, without the cache | 1.8 | 0.5 | 1.1 | 2.4 | 5.8 |
+| All five, the last | `393d576c` | 1.3 | 0.6 | 7.0 | 5.6 | 14.5 |
+| | Merged replay | 1.2 | 0.5 | 7.9 | 1.9 | 11.4 |
+| | All changes, without the cache | 2.6 | 1.5 | 0.5 | 8.2 | 12.8 |
+| | All changes, on a host that withheld three cores | 1.7 | 1.6 | 0.7 | 8.0 | 12.0 |
+
+"All changes" adds [rounds](snapshot-rounds.md), [mapped chunks](mapped-content.md), and three that were not measured by themselves:
+
+- The load starts before the components, on eight threads, and its result is used if the log then verifies the same files. The simulator does not take that path, so its schedules are unchanged.
+- Files are verified through direct buffers, with one checksum instead of two.
+- The listener for workers opens after the load. After the power loss, each server had spent 12 CPU-s on handshakes and 14 to 17 in the compilers, and 3.7 on its snapshot.
+
+The rows without the cache were an accident: a new default of the heap made the JVM reject it ([N1140](heap-size.md)). The live heap was 706 and 595 MiB in two runs, against 804 and 815. The collector's flags changed in between too.
+
+| Tried | Result |
+|---|---|
+| Four compiler threads; a first heap of 2 GiB; no replay of the cache's profiles | Two restarts each, without the cache: 5.2 and 4.7; 5.4 and 6.4; 6.2 and 6.9. That is within the spread |
+| The listener opens only once the server serves, or 4 s after the load | Five servers served after 7.7 and 9.2 s instead of 12.0. But that run stopped 159,844 healthy tasks. It had three power losses within 64 s, a host that withheld three cores, and clients that a bug kept from returning to a server, so the cause is not known. Not kept |
+
+**A wrong guess:** that a restart of all servers waits for their disks or their loads. Most of it is the machine's processors, which five cold JVMs share with 24,000 handshakes.
+Three of the five also began to fetch a snapshot, because a peer that was still loading reported an empty state, which made the fetch seem free (N1141).
+
 ## What remains
 
-Not built: applying entries on several threads, fetching only the records and the missing chunks, loading chunks lazily, and keeping them outside the heap.
-No change here lowers the live heap.
+Not built: cheaper handshakes, fetching only the records and the missing chunks, and decoding jobs on first use. `large-fleet` was not run.
