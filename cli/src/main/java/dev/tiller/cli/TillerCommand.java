@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.cli.admin.AuditCommand;
 import dev.tiller.cli.admin.ClusterCommands;
 import dev.tiller.cli.admin.NamespaceCommands;
+import dev.tiller.cli.admin.ResourceCommands;
 import dev.tiller.cli.admin.SecretCommands;
 import dev.tiller.cli.admin.ServerCommand;
 import dev.tiller.cli.admin.TokenCommands;
@@ -61,6 +62,7 @@ public final class TillerCommand {
           EventsCommand.class,
           AuditCommand.class,
           NamespaceCommands.class,
+          ResourceCommands.class,
           WorkerCommands.class,
           ClusterCommands.class,
           SecretCommands.class,

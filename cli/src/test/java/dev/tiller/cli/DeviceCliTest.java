@@ -18,6 +18,41 @@ class DeviceCliTest {
       """;
 
   @Test
+  void arrayRunsWithinTheSeatsOfTheCluster(@TempDir Path directory) throws Exception {
+    try (var cluster =
+        new DevCluster(
+            directory,
+            "--servers=1",
+            "--workers=2",
+            "--base-port=" + FreePorts.findBasePort(400))) {
+      Cli cli = cluster.cli;
+      Path file =
+          cli.writeFile(
+              "job.yaml",
+              "{name: solve, type: batch, count: 6, resources: {cluster: {solver: 2}}, command: [sleep, '0.1']}");
+      assertThat(cli.runCommand("job", "plan", file).toString())
+          .contains("the cluster has no resource solver");
+      cli.runSuccessfully("resource", "put", "solver", 5);
+
+      cli.runSuccessfully("job", "run", "--wait", file);
+      cli.runSuccessfully(
+          "job",
+          "run",
+          "--detach",
+          cli.writeFile(
+              "job.yaml",
+              "{name: hold, count: 3, resources: {cluster: {solver: 2}}, command: [sleep, '1000']}"));
+
+      DevCluster.waitUntil(() ->
+          cli.runCommand("job", "status", "hold")
+              .toString()
+              .contains("it waits for 2 of the resource solver"));
+      assertThat(cli.readJson("resource", "list").toString())
+          .isEqualTo("[{\"name\":\"solver\",\"limit\":5,\"used\":4}]");
+    }
+  }
+
+  @Test
   void jobGetsTheOfferedDevicesWithinItsQuota(@TempDir Path directory) throws Exception {
     try (var cluster =
         new DevCluster(

@@ -32,6 +32,8 @@ import dev.tiller.client.model.NamespaceInfo;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.PrometheusTargetGroup;
 import dev.tiller.client.model.Repair;
+import dev.tiller.client.model.ResourceInfo;
+import dev.tiller.client.model.ResourceLimit;
 import dev.tiller.client.model.RevertRequest;
 import dev.tiller.client.model.ScaleRequest;
 import dev.tiller.client.model.SecretInfo;
@@ -517,6 +519,20 @@ public final class Api {
     return createWrite("DELETE", getNamespacePath(name), null, Acknowledgement.class);
   }
 
+  /** Creates a counted resource of the cluster, or changes its limit. */
+  public static ApiRequest<Acknowledgement> putResource(String name, int limit) {
+    return createWrite(
+        "PUT", getResourcePath(name), new ResourceLimit(limit), Acknowledgement.class);
+  }
+
+  public static ApiRequest<Page<ResourceInfo>> listResources() {
+    return createList("/v1/resources", ResourceInfo.class);
+  }
+
+  public static ApiRequest<Acknowledgement> deleteResource(String name) {
+    return createWrite("DELETE", getResourcePath(name), null, Acknowledgement.class);
+  }
+
   /** Lists changes, newest first. Continue with {@link ApiRequest#withPage}. */
   public static ApiRequest<AuditPage> listAuditEntries(
       @Nullable String job,
@@ -561,6 +577,10 @@ public final class Api {
 
   private static String getNamespacePath(String name) {
     return "/v1/namespaces/" + encodeComponent(name);
+  }
+
+  private static String getResourcePath(String name) {
+    return "/v1/resources/" + encodeComponent(name);
   }
 
   private static String getWorkerPath(String name) {

@@ -48,6 +48,11 @@ final class Cluster {
     /** Other seeds keep the workloads that tests rely on. */
     static final long FIRST_DEVICE_SEED = 1_000_000;
 
+    /** Whether jobs also ask for the cluster's seats. */
+    boolean hasSeats() {
+      return hasDevices() && seed % 3 == 0;
+    }
+
     /** Whether workers have devices, and jobs ask for them. */
     boolean hasDevices() {
       return seed >= FIRST_DEVICE_SEED && seed < 2 * FIRST_DEVICE_SEED;

@@ -146,7 +146,7 @@ final class FairnessChecker {
                     && HoldQueues.findPreemptionHold(other, waiting.name()) != null);
   }
 
-  private static boolean goesBefore(JobState waiting, JobState placed) {
+  static boolean goesBefore(JobState waiting, JobState placed) {
     if (waiting.getSpec().getPriority() != placed.getSpec().getPriority()) {
       return waiting.getSpec().getPriority() > placed.getSpec().getPriority();
     }
@@ -217,6 +217,8 @@ final class FairnessChecker {
     JobState job = state.findVisibleJob(jobName);
     Rollout rollout = blocked.record.getRollout();
     if (job == null
+        // It may lack seats. ProgressChecker checks that it gets them.
+        || Placements.countSeats(job.getSpec().getTask().getResources()) > 0
         // Room on one worker is of no use to a gang. ProgressChecker checks that it starts.
         || job.getSpec().getGang()
         || state.getClusterInfo().getHoldMs() > 0

@@ -10,7 +10,16 @@ import java.util.regex.Pattern;
 
 /** The checkers' own implementation of constraints and capacity, independent of the planner's. */
 final class Placements {
+  /** The limit of the only counted resource of a simulated cluster. */
+  static final int SEAT_COUNT = 4;
+
   private Placements() {}
+
+  static int countSeats(Resources request) {
+    return request.getClusterResourcesCount() == 0
+        ? 0
+        : (int) request.getClusterResources(0).getCount();
+  }
 
   static boolean satisfiesConstraints(WorkerInfo worker, Placement placement) {
     return (placement.getDatacentersCount() == 0

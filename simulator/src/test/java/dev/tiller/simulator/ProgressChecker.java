@@ -6,6 +6,7 @@ import dev.tiller.core.jobs.schedule.CronSchedule;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.NamedCount;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Schedule;
@@ -219,7 +220,7 @@ final class ProgressChecker {
                         && slot.getLastEnd().getRevision() == revision
                         && hasEnded(job, slot));
     if (liveCount < spec.getCount() && !hasEnded) {
-      if (countFits(spec) >= spec.getCount()) {
+      if (countFits(spec) >= spec.getCount() && hasSeats(job, spec)) {
         return "is a gang that waits, although it fits";
       } else if (job.record().getBlockedReason().isEmpty()) {
         return "is blocked without a reason";
@@ -474,9 +475,32 @@ final class ProgressChecker {
         && Placements.satisfiesConstraints(worker.info(), spec.getPlacement());
   }
 
+  /** Each earlier job that waits for seats keeps those of its next start. */
+  private boolean hasSeats(JobState job, JobSpec spec) {
+    List<NamedCount> limits = state.getClusterInfo().getResourceLimitsList();
+    int freeCount = (limits.isEmpty() ? 0 : Placements.SEAT_COUNT) - cluster.tasks.countUsedSeats();
+    for (JobState other : state.getJobs()) {
+      if (other.isVisible()
+          && other.record().getBlockedReason().startsWith("it waits for")
+          && FairnessChecker.goesBefore(other, job)) {
+        freeCount -=
+            other.versions().stream()
+                .mapToInt(version -> countMinSeats(version.getSpec()))
+                .max()
+                .orElse(0);
+      }
+    }
+    return Math.max(0, freeCount) >= countMinSeats(spec);
+  }
+
+  private static int countMinSeats(JobSpec spec) {
+    return Placements.countSeats(spec.getTask().getResources())
+        * (spec.getGang() ? spec.getCount() : 1);
+  }
+
   private boolean fitsAny(JobState job, JobSpec spec, List<WorkerState> workers) {
     for (WorkerState worker : workers) {
-      if (!isEligible(worker, spec)) {
+      if (!isEligible(worker, spec) || !hasSeats(job, spec)) {
         continue;
       }
       Machine machine = findMachine(worker);

@@ -41,6 +41,11 @@ final class RandomWorkload {
 
   /** Schedules the commands and reads of the next {@code durationNanos}. */
   void scheduleRequests(long durationNanos) {
+    if (cluster.options.hasSeats()) {
+      cluster.clients.submitCommand(
+          Command.newBuilder()
+              .setSetClusterResource(NamedCounts.createEntry("seats", Placements.SEAT_COUNT)));
+    }
     JOB_NAMES.forEach(name -> cluster.clients.submitCommand(Jobs.putJob(drawSpec(name))));
     for (int count = random.nextInt(5, 40); count > 0; count--) {
       String name = events.drawElement(JOB_NAMES);
@@ -214,6 +219,11 @@ final class RandomWorkload {
     if (cluster.options.hasDevices() && events.drawPercent(60)) {
       task.getResourcesBuilder()
           .addDevices(NamedCounts.createEntry("gpu", events.drawElement(List.of(1, 1, 2))));
+    }
+    if (cluster.options.hasSeats() && spec.getType() != JobType.SYSTEM && events.drawPercent(70)) {
+      task.getResourcesBuilder()
+          .addClusterResources(
+              NamedCounts.createEntry("seats", events.drawElement(List.of(1, 1, 2))));
     }
     if (random.nextBoolean()) {
       // Large enough to be packed, and shared among jobs and versions.

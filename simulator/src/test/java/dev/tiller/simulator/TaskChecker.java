@@ -141,6 +141,10 @@ final class TaskChecker {
       throw new Violation("%s starts with devices=%s", run, run.launch.getDevicesList());
     }
     running.add(run);
+    if (Placements.countSeats(run.launch.getTemplate().getResources()) > 0
+        && countUsedSeats() > Placements.SEAT_COUNT) {
+      throw new Violation("%s raises the used seats to %d", run, countUsedSeats());
+    }
     if (!Placements.hasCapacity(run.machine.info, getRequests(run.machine))) {
       throw new Violation("%s exceeds the worker's capacity, with %s", run, running);
     }
@@ -152,6 +156,13 @@ final class TaskChecker {
         && run.launch.getJobType() != JobType.BATCH
         && run.launch.getRestartCount() == earlier.launch.getRestartCount() + 1
         && (earlier.stopReason == StopReason.FAILED || earlier.stopReason == StopReason.COMPLETED);
+  }
+
+  int countUsedSeats() {
+    return runningByMachine.keySet().stream()
+        .flatMap(machine -> getRequests(machine).stream())
+        .mapToInt(Placements::countSeats)
+        .sum();
   }
 
   List<Resources> getRequests(Machine machine) {

@@ -42,6 +42,7 @@ public final class HistoryChecker {
             ::checkJob);
     jobs.forEach(new ExtraSlotCheck(history, stopCauses, checker::addViolation)::checkJob);
     jobs.forEach(new GangCheck(history, stopCauses, checker::addViolation)::checkJob);
+    new LimitCheck(history, checker::addViolation).checkJobs(jobs);
     new RequestCheck(history, checker::addViolation).checkAll();
     checker.checkServers(history);
     return new Result(

@@ -24,6 +24,9 @@ public record Violation(Kind kind, String detail) {
     NEEDLESS_EXTRA_SLOT,
     TASK_STARVED,
     PARTIAL_GANG,
+    DEVICE_SHARED,
+    SEATS_EXCEEDED,
+    PARALLELISM_EXCEEDED,
     DIGESTS_DIFFER,
     NOT_RECOVERED
   }

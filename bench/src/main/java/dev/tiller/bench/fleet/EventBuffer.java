@@ -138,6 +138,7 @@ final class EventBuffer implements TaskObserver {
           .setSlotIndex(launch.getSlotIndex())
           .setJobVersion(launch.getJobVersion())
           .setSystem(launch.getJobType() == JobType.SYSTEM);
+      launch.getDevicesList().forEach(device -> encoded.addDevicePaths(device.getPath()));
       launch.getTemplate().getEnvList().stream()
           .filter(variable -> variable.getName().equals(TraceJob.REVISION_VARIABLE))
           .forEach(variable -> encoded.setRevision(Long.parseLong(variable.getValue())));

@@ -1,6 +1,7 @@
 package dev.tiller.bench.history;
 
 import dev.tiller.core.model.StopReason;
+import java.util.List;
 
 /** One start of a task, as its worker observed it. */
 public final class TaskRecord {
@@ -25,6 +26,8 @@ public final class TaskRecord {
 
   /** The server that the worker used as its primary gateway at the start; 0 if it had none. */
   public int gatewayId;
+
+  public List<String> devicePaths = List.of();
 
   public long stopUs = History.NEVER;
   public StopReason reason = StopReason.NONE;

@@ -237,6 +237,7 @@ final class Fleets implements AutoCloseable {
               timeUs);
       task.jobVersion = event.getJobVersion();
       task.gatewayId = event.getGatewayId();
+      task.devicePaths = List.copyOf(event.getDevicePathsList());
       job.tasks.add(task);
       runningTasks.put(key, task);
       startedCount++;

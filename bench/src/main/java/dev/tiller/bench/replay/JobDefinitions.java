@@ -67,6 +67,7 @@ public final class JobDefinitions {
         .type(type)
         .count(type == JobType.SYSTEM ? null : job.count())
         .gang(job.gang() ? true : null)
+        .parallelism(job.parallelism() == 0 ? null : job.parallelism())
         .command(COMMAND)
         .env(env)
         .files(files.isEmpty() ? null : files)
@@ -75,7 +76,15 @@ public final class JobDefinitions {
             new JobDefinition.Resources(
                 job.cpu() + "m",
                 job.memoryMb() + "MiB",
-                job.ports().isEmpty() ? null : job.ports()))
+                job.ports().isEmpty()
+                    ? null
+                    : job.ports().stream().map(JobDefinition.Port::of).toList(),
+                null,
+                null,
+                null,
+                null,
+                job.gpus() == 0 ? null : Map.of("gpu", job.gpus()),
+                job.seats() == 0 ? null : Map.of("seats", job.seats())))
         .priority(job.priority())
         .dependsOn(job.dependsOn().isEmpty() ? null : job.dependsOn())
         .restart(

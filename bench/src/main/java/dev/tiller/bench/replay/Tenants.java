@@ -71,6 +71,9 @@ final class Tenants {
       admin.execute(
           Api.rotateSigningKey(new SigningKeyRequest("https://tiller.invalid", null, null, true)));
     }
+    if (jobs.stream().anyMatch(job -> job.seats() > 0)) {
+      admin.execute(Api.putResource("seats", TraceJob.SEAT_COUNT));
+    }
     jobs.stream()
         .filter(job -> job.secret() != null)
         .map(job -> Map.entry(resolveNamespace(job), requireNonNull(job.secret())))

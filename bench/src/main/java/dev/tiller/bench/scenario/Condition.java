@@ -26,15 +26,16 @@ public enum Condition {
   FLOOD,
   TEMPLATES,
   GANGS,
+  DEVICES,
   /** Runs beside every other condition. */
   PROBE;
 
   /**
    * What {@code all} stands for. A full cluster has no capacity for the other conditions' tasks,
-   * and they would take that of the gangs.
+   * and they would take that of the gangs. The slots of {@link #DEVICES} wait by design.
    */
   public static final ImmutableSet<Condition> ALL =
-      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(FULL_CLUSTER, GANGS)));
+      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(FULL_CLUSTER, GANGS, DEVICES)));
 
   /** The state of {@link #ALL} exceeds the budget of the default heap. */
   static final int ALL_SERVER_HEAP_MIB = 8_192;
@@ -64,6 +65,7 @@ public enum Condition {
       case FLOOD -> events.addFlood();
       case TEMPLATES -> events.addTemplates();
       case GANGS -> events.addGangs();
+      case DEVICES -> events.addDevices();
       case PROBE -> events.addProbe();
     }
   }
@@ -96,6 +98,7 @@ public enum Condition {
           List.of(atLeast("flood.jobs.writes_per_s", 1), atLeast("flood.secrets.writes_per_s", 1));
       case TEMPLATES -> List.of(atMost(prefix + "file_age_ms.max", 2_000));
       case GANGS -> List.of(atMost(prefix + "gang_start_ms.max", 1_000));
+      case DEVICES -> List.of(atMost(prefix + "blocked", 0));
       case FULL_CLUSTER, PROBE -> List.of();
     };
   }

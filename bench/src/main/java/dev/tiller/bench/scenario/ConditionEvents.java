@@ -264,6 +264,24 @@ final class ConditionEvents {
     submitJob(3 * START_MS, createGang("gang-2", 1_000, 1_024).count(taskCount));
   }
 
+  /** Arrays of short tasks, which compete for the GPUs of 8 workers and for the cluster's seats. */
+  void addDevices() {
+    trace.addEvent(
+        new TraceEvent.AddWorkers(0, MEASURE, 8, "gpu", "dc-gpu", 32_000, 131_072, Map.of(), 4));
+    for (int index = 0; index < 60; index++) {
+      submitJob(
+          START_MS + 50 * index,
+          createJob("limited-" + index, 100, 64)
+              .type(JobType.BATCH)
+              .datacenters(List.of())
+              .count(random.nextInt(2, 12))
+              .runForMs(random.nextLong(50, 300))
+              .parallelism(index % 2 == 0 ? 2 : 0)
+              .gpus(index % 3)
+              .seats(index % 5 % 3));
+    }
+  }
+
   private TraceJobBuilder createGang(String id, int cpu, int memoryMb) {
     return createJob(id, cpu, memoryMb).type(JobType.BATCH).gang(true).ports(List.of("peer"));
   }

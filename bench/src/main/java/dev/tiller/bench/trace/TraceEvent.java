@@ -111,8 +111,21 @@ public sealed interface TraceEvent {
       String datacenter,
       int cpu,
       int memoryMb,
-      Map<String, String> meta)
+      Map<String, String> meta,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int gpus)
       implements TraceEvent {
+    public AddWorkers(
+        double atMs,
+        Phase phase,
+        int count,
+        String prefix,
+        String datacenter,
+        int cpu,
+        int memoryMb,
+        Map<String, String> meta) {
+      this(atMs, phase, count, prefix, datacenter, cpu, memoryMb, meta, 0);
+    }
+
     public AddWorkers {
       checkArgument(prefix != null && datacenter != null, "prefix and datacenter are required");
       checkArgument(count >= 0, "count=%s is negative", count);

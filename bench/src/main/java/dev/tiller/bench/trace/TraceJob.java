@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param specBytes the size of further variables and files, whose content depends only on the id
  * @param leaseMs 0 for the default, as with {@code surgeAfterMs}, {@code maxSurge} and {@code
  *     maxUnavailable}
+ * @param gpus the devices of each task
+ * @param seats each task's part of the cluster's {@link #SEAT_COUNT}
  * @param secret the name of a secret that the tasks get as a variable
  * @param renders the id of a job whose addresses the tasks get in a template
  * @param identity the tasks get a JWT
@@ -49,6 +51,9 @@ public record TraceJob(
     @JsonInclude(Include.NON_DEFAULT) int maxSurge,
     @JsonInclude(Include.NON_DEFAULT) int maxUnavailable,
     @JsonInclude(Include.NON_DEFAULT) boolean gang,
+    @JsonInclude(Include.NON_DEFAULT) int parallelism,
+    @JsonInclude(Include.NON_DEFAULT) int gpus,
+    @JsonInclude(Include.NON_DEFAULT) int seats,
     @Nullable String secret,
     @Nullable String renders,
     @JsonInclude(Include.NON_DEFAULT) boolean identity,
@@ -61,6 +66,9 @@ public record TraceJob(
 
   /** The port that the job in {@code renders} must have. */
   public static final String RENDERED_PORT = "http";
+
+  /** The limit of the cluster's only counted resource. */
+  public static final int SEAT_COUNT = 20;
 
   static final int DEFAULT_PRIORITY = 50;
 
@@ -105,6 +113,9 @@ public record TraceJob(
         .maxSurge(maxSurge)
         .maxUnavailable(maxUnavailable)
         .gang(gang)
+        .parallelism(parallelism)
+        .gpus(gpus)
+        .seats(seats)
         .secret(secret)
         .renders(renders)
         .identity(identity)
@@ -125,6 +136,8 @@ public record TraceJob(
         && type == other.type
         && (!gang || count == other.count)
         && cpu == other.cpu
+        && gpus == other.gpus
+        && seats == other.seats
         && memoryMb == other.memoryMb
         && exitCode == other.exitCode
         && specBytes == other.specBytes
@@ -141,6 +154,11 @@ public record TraceJob(
 
   public int resolveLeaseMs() {
     return leaseMs == 0 ? Leases.DEFAULT_LEASE_MILLIS : leaseMs;
+  }
+
+  /** Whether its slots may wait although a worker has the CPU and memory for them. */
+  public boolean isLimited() {
+    return parallelism > 0 || gpus > 0 || seats > 0;
   }
 
   public boolean allowsExtraSlots() {

@@ -28,6 +28,9 @@ public final class TraceJobBuilder {
   private int maxSurge;
   private int maxUnavailable;
   private boolean gang;
+  private int parallelism;
+  private int gpus;
+  private int seats;
   private @Nullable String secret;
   private @Nullable String renders;
   private boolean identity;
@@ -129,6 +132,21 @@ public final class TraceJobBuilder {
     return this;
   }
 
+  public TraceJobBuilder parallelism(int parallelism) {
+    this.parallelism = parallelism;
+    return this;
+  }
+
+  public TraceJobBuilder gpus(int gpus) {
+    this.gpus = gpus;
+    return this;
+  }
+
+  public TraceJobBuilder seats(int seats) {
+    this.seats = seats;
+    return this;
+  }
+
   public TraceJobBuilder gang(boolean gang) {
     this.gang = gang;
     return this;
@@ -178,6 +196,9 @@ public final class TraceJobBuilder {
         maxSurge,
         maxUnavailable,
         gang,
+        parallelism,
+        gpus,
+        seats,
         secret,
         renders,
         identity,

@@ -27,6 +27,7 @@ import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.core.model.StopReason;
 import java.util.Collection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +85,25 @@ class HistoryCheckerTest {
 
     builder.submitJob(0, "fitting", fields + workerCount);
     assertThat(findViolations()).containsOnly(TASK_MISSING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "parallelism, 1, PARALLELISM_EXCEEDED",
+    "gpus, 1, DEVICE_SHARED",
+    "seats, 11, SEATS_EXCEEDED"
+  })
+  void limitedTasksMayFollowButNotOverlapEachOther(String field, int value, Violation.Kind kind) {
+    builder.submitJob(0, "j", "'type':'batch','count':2,'%s':%d".formatted(field, value));
+    TaskRecord first = builder.startTask(5, "j", 0, 1, 0);
+    TaskRecord second = builder.startTask(100, "j", 1, 1, 0);
+    first.devicePaths = field.equals("gpus") ? List.of("/dev/gpu0") : List.of();
+    second.devicePaths = first.devicePaths;
+
+    stopTask(first, 100, StopReason.COMPLETED);
+    assertThat(findViolations()).isEmpty();
+    stopTask(first, 101, StopReason.COMPLETED);
+    assertThat(findViolations()).containsExactly(kind);
   }
 
   @Test

@@ -75,14 +75,15 @@ public record JobDefinition(
       @Nullable String disk,
       @Nullable String cpuLimit,
       @Nullable String memoryLimit,
-      @Nullable Map<String, Integer> devices) {
+      @Nullable Map<String, Integer> devices,
+      @Nullable Map<String, Integer> cluster) {
     public Resources(
         @Nullable String cpu,
         @Nullable String memory,
         @Nullable List<Port> ports,
         @Nullable Integer processes,
         @Nullable String disk) {
-      this(cpu, memory, ports, processes, disk, null, null, null);
+      this(cpu, memory, ports, processes, disk, null, null, null, null);
     }
 
     public Resources(@Nullable String cpu, @Nullable String memory, @Nullable List<String> ports) {

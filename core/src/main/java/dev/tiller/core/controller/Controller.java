@@ -28,6 +28,7 @@ import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.controller.releases.ReleaseCommands;
 import dev.tiller.core.controller.releases.ReleaseRoller;
+import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
@@ -277,6 +278,8 @@ public final class Controller {
           jobCommands.decideCommand(command);
       case DELETE_VOLUME -> volumeCommands.deleteVolume(command.getDeleteVolume());
       case ADOPT_VOLUME -> volumeCommands.adoptVolume(command.getAdoptVolume());
+      case SET_CLUSTER_RESOURCE ->
+          ClusterResources.setLimit(proposed, command.getSetClusterResource());
       case CORDON_WORKER -> workerCommands.cordonWorker(command.getCordonWorker());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());

@@ -14,6 +14,7 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.fairness.FairQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.core.jobs.ClusterResourceQueue;
 import dev.tiller.core.jobs.FinishedJobs;
 import dev.tiller.core.jobs.GuardedReconciler;
 import dev.tiller.core.jobs.HeldJobs;
@@ -124,6 +125,7 @@ final class WorkRounds {
   private final BulkWindow bulkWindow;
   private final WorkerWatcher workerWatcher;
   private final HeldJobs heldJobs;
+  private final ClusterResourceQueue resourceQueue;
   private final RecoveryScan recoveryScan;
   private final GuardedReconciler reconciler;
   private final List<BulkSource> bulkSources;
@@ -150,6 +152,7 @@ final class WorkRounds {
     this.bulkWindow = new BulkWindow(proposed);
     this.workerWatcher = new WorkerWatcher(proposed, queue, trackedJobs, placements);
     this.heldJobs = new HeldJobs(proposed, queue, placements);
+    this.resourceQueue = new ClusterResourceQueue(proposed, queue, placements);
     this.recoveryScan = new RecoveryScan(proposed, queue, heldJobs);
     var finishedJobs = new FinishedJobs(proposed, queue);
     this.reconciler =
@@ -165,7 +168,8 @@ final class WorkRounds {
                 workerWatcher,
                 finishedJobs,
                 bulkWindow,
-                heldJobs));
+                heldJobs,
+                resourceQueue));
     this.placer = new Placer(proposed, queue, placements, reconciler, counters);
     this.components =
         new SharedComponents(
@@ -181,6 +185,7 @@ final class WorkRounds {
             finishedJobs,
             bulkWindow,
             heldJobs,
+            resourceQueue,
             counters);
     this.bulkSources =
         List.of(
@@ -272,6 +277,7 @@ final class WorkRounds {
       if (recoveryScan.isQuickScanDone()) {
         heldJobs.releaseNextJob();
       }
+      resourceQueue.wakeJobs();
       boolean acceptsBulk =
           bulkWork < BULK_WORK_PER_ROUND && bulkBytes < BULK_BYTES_PER_ENTRY && bulkWindow.isOpen();
       boolean acceptsStep =

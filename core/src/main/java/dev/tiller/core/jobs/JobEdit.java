@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.decision.DeferredLeases;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.FailedAttempts;
@@ -65,6 +66,7 @@ public final class JobEdit {
   private final Int2ObjectMap<SlotChange> changesByWorker = new Int2ObjectArrayMap<>();
   private long lastTaskId;
   private int startAllowance;
+  private NamedCounts usableClusterResources;
 
   JobEdit(ProposedState proposed, JobGoal goal, TrackedJob tracked, PlacementRequests placements) {
     this.proposed = proposed;
@@ -77,6 +79,7 @@ public final class JobEdit {
     this.write = JobWrite.newBuilder().setName(job.name());
     this.lastTaskId = proposed.getLastTaskId();
     this.startAllowance = goal.countAllowedStarts(tracked.table);
+    this.usableClusterResources = goal.usableClusterResources();
   }
 
   /** Returns whether the job's {@code parallelism} lets one more slot start. */
@@ -222,6 +225,15 @@ public final class JobEdit {
       @Nullable Slot replaced, Slot.Builder slot, JobVersion version, int workerId) {
     JobSpec spec = version.getSpec();
     Resources resources = spec.getTask().getResources();
+    NamedCounts addedClusterResources =
+        resources.getClusterResourcesCount() == 0
+            ? NamedCounts.NONE
+            : ClusterResources.getDemand(spec)
+                .minus(Slots.getClusterResources(replaced))
+                .max(NamedCounts.NONE);
+    if (!usableClusterResources.coversDemand(addedClusterResources)) {
+      return false;
+    }
     WorkerUsage held = WorkerUsage.ofSlot(replaced);
     // A successor that needs only further ports does not wait behind other jobs.
     boolean competes =
@@ -287,6 +299,10 @@ public final class JobEdit {
       if (!placements.admitTask(job, newTask, startWork + MAX_CHECK_WORK)) {
         return false;
       }
+    }
+    if (resources.getClusterResourcesCount() > 0) {
+      task.addAllClusterResources(resources.getClusterResourcesList());
+      usableClusterResources = usableClusterResources.minus(addedClusterResources);
     }
     lastTaskId++;
     if (createsVolume) {

@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs;
 
+import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.GangDecider;
@@ -12,6 +13,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotDownload;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param fallback the version for a slot that the rollout has not reached
  * @param stable the stable version while a slot may start it, otherwise {@code target}. A system
  *     job's slot may do so until the rollout has succeeded.
+ * @param usableClusterResources what the job may take beyond what it holds
  */
 public record JobGoal(
     JobState job,
@@ -41,7 +44,8 @@ public record JobGoal(
     JobStrategy strategy,
     JobVersion target,
     JobVersion fallback,
-    JobVersion stable) {
+    JobVersion stable,
+    NamedCounts usableClusterResources) {
 
   static JobGoal of(JobState job) {
     Job record = job.record();
@@ -68,7 +72,13 @@ public record JobGoal(
             ? withPriority(stored, spec.getPriority())
             : target;
     return new JobGoal(
-        job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
+        job,
+        active,
+        JobStrategy.forType(spec.getType()),
+        target,
+        held ? stable : target,
+        stable,
+        NamedCounts.NONE);
   }
 
   /** A job has one priority, the current one. With another it could preempt its own tasks. */
@@ -80,7 +90,37 @@ public record JobGoal(
 
   /** {@code edited} must differ from this goal's job only in its slots and its rebalance. */
   JobGoal withJob(JobState edited) {
-    return new JobGoal(edited, active, strategy, target, fallback, stable);
+    NamedCounts usable =
+        needsClusterResources()
+            ? usableClusterResources
+                .plus(job.getSummary().heldClusterResources())
+                .minus(edited.getSummary().heldClusterResources())
+            : usableClusterResources;
+    return new JobGoal(edited, active, strategy, target, fallback, stable, usable);
+  }
+
+  JobGoal withUsableClusterResources(NamedCounts usable) {
+    return new JobGoal(job, active, strategy, target, fallback, stable, usable);
+  }
+
+  boolean needsClusterResources() {
+    return active
+        && !(ClusterResources.getDemand(getSpec()).isEmpty()
+            && ClusterResources.getDemand(stable.getSpec()).isEmpty());
+  }
+
+  /** Returns the counted resources without which no further task of {@code version} starts. */
+  NamedCounts getMinClusterDemand(JobVersion version) {
+    return ClusterResources.getDemand(version.getSpec())
+        .times(getSpec().getGang() ? getSpec().getCount() : 1);
+  }
+
+  /** Like {@link #countAllowedStarts(SlotTable)}, and within the cluster's counted resources. */
+  int countAllowedStarts(SlotTable table, JobVersion version) {
+    long fitCount = usableClusterResources.countFits(ClusterResources.getDemand(version.getSpec()));
+    return getSpec().getGang() && fitCount < getSpec().getCount()
+        ? 0
+        : (int) Math.min(countAllowedStarts(table), fitCount);
   }
 
   /** Returns the {@link Work} of classifying one slot. */

@@ -78,6 +78,7 @@ public final class Reconciler {
   private final FinishedJobs finishedJobs;
   private final BulkWindow bulkWindow;
   private final HeldJobs heldJobs;
+  private final ClusterResourceQueue resourceQueue;
 
   public Reconciler(
       ProposedState proposed,
@@ -87,7 +88,9 @@ public final class Reconciler {
       WorkerWatcher workerWatcher,
       FinishedJobs finishedJobs,
       BulkWindow bulkWindow,
-      HeldJobs heldJobs) {
+      HeldJobs heldJobs,
+      ClusterResourceQueue resourceQueue) {
+    this.resourceQueue = resourceQueue;
     this.heldJobs = heldJobs;
     this.proposed = proposed;
     this.queue = queue;
@@ -113,13 +116,32 @@ public final class Reconciler {
       forgetJob(name);
       proposed.runShared(() -> finishedJobs.addJob(job));
     } else {
-      JobGoal goal = JobGoal.of(job);
+      JobGoal goal = createGoal(job);
       reconcileSlots(goal, trackJob(goal));
+    }
+  }
+
+  /** All partitions share the counted resources, so only a serial step takes any. */
+  private JobGoal createGoal(JobState job) {
+    JobGoal goal = JobGoal.of(job);
+    if (!goal.needsClusterResources()) {
+      leaveResourceQueue(job.name());
+      return goal;
+    }
+    proposed.requireSerial();
+    return resourceQueue.addUsableUnits(goal);
+  }
+
+  private void leaveResourceQueue(String name) {
+    if (resourceQueue.containsJob(name)) {
+      proposed.requireSerial();
+      resourceQueue.removeJob(name);
     }
   }
 
   /** Drops all that is remembered of the job, other than its place in the queue. */
   void forgetJob(String name) {
+    leaveResourceQueue(name);
     untrackJob(name);
     queue.cancelTimers(name);
     placements.setSystemJob(name, null);
@@ -129,7 +151,7 @@ public final class Reconciler {
   /** Implements {@link Placer.Client#fillSlots}. */
   public List<WorkerRequest> fillSlots(String name, long revision, List<Integer> workerIds) {
     JobState job = proposed.getState().findJob(name);
-    JobGoal goal = job == null ? null : JobGoal.of(job);
+    JobGoal goal = job == null ? null : createGoal(job);
     if (goal == null
         || !goal.active()
         || !goal.job().record().getQuarantineReason().isEmpty()
@@ -466,17 +488,24 @@ public final class Reconciler {
     Job record = goal.job().record();
     String reason = WaitReasons.explainEmptySlots(goal.job(), table);
     boolean hasVacancies = Vacancies.hasAny(goal, table);
-    if (!hasVacancies && !record.getBlockedReason().equals(reason)) {
+    String shortage = goal.needsClusterResources() ? resourceQueue.updateJob(goal, table) : "";
+    if (!hasVacancies && !shortage.isEmpty()) {
+      writeBlockedReason(goal.job(), shortage);
+    } else if (!hasVacancies && !record.getBlockedReason().equals(reason)) {
       writeRecord(
           goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());
-    } else if (hasVacancies
-        && heldJobs.isClusterHeld()
-        && !record.getBlockedReason().equals(WaitReasons.START_HOLD)) {
+    } else if (hasVacancies && heldJobs.isClusterHeld()) {
+      writeBlockedReason(goal.job(), WaitReasons.START_HOLD);
+    }
+  }
+
+  private void writeBlockedReason(JobState job, String reason) {
+    if (!job.record().getBlockedReason().equals(reason)) {
       writeRecord(
-          goal.job().name(),
-          record.toBuilder()
-              .setBlockedReason(WaitReasons.START_HOLD)
-              .setWaitingSinceUs(placements.assignWaitingSinceMicros(goal.job().name())));
+          job.name(),
+          job.record().toBuilder()
+              .setBlockedReason(reason)
+              .setWaitingSinceUs(placements.assignWaitingSinceMicros(job.name())));
     }
   }
 

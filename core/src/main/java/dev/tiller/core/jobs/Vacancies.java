@@ -18,22 +18,31 @@ public record Vacancies(
         goal.target(),
         SlotFlag.TARGET_VACANCY,
         countAllowedCandidates(goal, table),
-        goal.countAllowedStarts(table));
+        goal.countAllowedStarts(table, goal.target()));
   }
 
   static Vacancies ofStable(JobGoal goal, SlotTable table) {
     return new Vacancies(
-        table, goal.stable(), SlotFlag.STABLE_VACANCY, 0, goal.countAllowedStarts(table));
+        table,
+        goal.stable(),
+        SlotFlag.STABLE_VACANCY,
+        0,
+        goal.countAllowedStarts(table, goal.stable()));
   }
 
   /** Returns whether the job requests a worker for any version. */
   static boolean hasAny(JobGoal goal, SlotTable table) {
-    return countStartable(goal, table) > 0 || countAllowedCandidates(goal, table) > 0;
+    return countStartable(goal, table) > 0
+        || (countAllowedCandidates(goal, table) > 0
+            && goal.usableClusterResources().coversDemand(goal.getMinClusterDemand(goal.target())));
   }
 
   /** Returns how many vacancies of any version may start together. */
   static int countStartable(JobGoal goal, SlotTable table) {
-    return Math.clamp(goal.countAllowedStarts(table), 0, table.countVacancies());
+    int count = Math.clamp(goal.countAllowedStarts(table), 0, table.countVacancies());
+    return goal.needsClusterResources()
+        ? Math.min(count, ofTarget(goal, table).countTasks() + ofStable(goal, table).countTasks())
+        : count;
   }
 
   /** Only a current table tells how many canaries are missing. */

@@ -12,6 +12,15 @@ public final class Slots {
 
   private Slots() {}
 
+  /** A slot runs one task at a time, so it holds the largest request among its live tasks. */
+  public static NamedCounts getClusterResources(@Nullable Slot slot) {
+    NamedCounts held = NamedCounts.NONE;
+    for (int position = 0; position < countLiveTasks(slot); position++) {
+      held = held.max(NamedCounts.of(getLiveTask(slot, position).getClusterResourcesList()));
+    }
+    return held;
+  }
+
   /** Returns the live tasks of {@code slot}, oldest first. */
   public static List<Task> getLiveTasks(@Nullable Slot slot) {
     if (slot == null) {

@@ -24,7 +24,8 @@ public record JobSummary(
     int failedCount,
     long heldCpuMillis,
     long heldMemoryMib,
-    NamedCounts heldDevices) {
+    NamedCounts heldDevices,
+    NamedCounts heldClusterResources) {
   public static final JobSummary EMPTY = new JobSummary(0, 0, 0, 0, 0, 0, 0, 0);
 
   private static final JobSummary PENDING = new JobSummary(1, 0, 0, 0, 0, 0, 0, 0);
@@ -52,6 +53,7 @@ public record JobSummary(
         failedCount,
         heldCpuMillis,
         heldMemoryMib,
+        NamedCounts.NONE,
         NamedCounts.NONE);
   }
 
@@ -68,6 +70,7 @@ public record JobSummary(
     return heldCpuMillis == other.heldCpuMillis
         && heldMemoryMib == other.heldMemoryMib
         && heldDevices.equals(other.heldDevices)
+        && heldClusterResources.equals(other.heldClusterResources)
         && getLiveSlotCount() == other.getLiveSlotCount();
   }
 
@@ -89,7 +92,10 @@ public record JobSummary(
         failedCount - removed.failedCount + added.failedCount,
         heldCpuMillis - freed.cpuMillis() + held.cpuMillis(),
         heldMemoryMib - freed.memoryMib() + held.memoryMib(),
-        heldDevices.minus(freed.devices()).plus(held.devices()));
+        heldDevices.minus(freed.devices()).plus(held.devices()),
+        heldClusterResources
+            .minus(Slots.getClusterResources(oldSlot))
+            .plus(Slots.getClusterResources(newSlot)));
   }
 
   private static JobSummary classifySlot(@Nullable Slot slot) {

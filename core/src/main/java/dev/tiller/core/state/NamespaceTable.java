@@ -2,6 +2,7 @@ package dev.tiller.core.state;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.NamespaceUsage.Request;
@@ -90,6 +91,15 @@ public final class NamespaceTable {
 
   public NamespaceUsage getUsage(String name) {
     return usages.getOrDefault(name, NamespaceUsage.EMPTY);
+  }
+
+  /** Returns what the live tasks of all namespaces hold of the cluster's counted resources. */
+  public NamedCounts sumClusterResources() {
+    NamedCounts sum = NamedCounts.NONE;
+    for (NamespaceUsage usage : usages.getValues()) {
+      sum = sum.plus(usage.heldClusterResources());
+    }
+    return sum;
   }
 
   public NamespaceTable withRecord(String name, @Nullable Namespace record) {

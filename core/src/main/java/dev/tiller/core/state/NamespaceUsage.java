@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * their live tasks hold beyond that. See journal/namespaces.md.
  *
  * @param cpuMillisPerWorker of system jobs, which count for every worker
+ * @param heldClusterResources only what live tasks hold
  */
 public record NamespaceUsage(
     int jobCount,
@@ -24,7 +25,8 @@ public record NamespaceUsage(
     long cpuMillisPerWorker,
     long memoryMibPerWorker,
     NamedCounts devices,
-    NamedCounts devicesPerWorker) {
+    NamedCounts devicesPerWorker,
+    NamedCounts heldClusterResources) {
   public static final NamespaceUsage EMPTY = new NamespaceUsage(0, 0, 0, 0, 0);
 
   private static final NamespaceUsage IDLE_JOB = new NamespaceUsage(1, 0, 0, 0, 0);
@@ -41,6 +43,7 @@ public record NamespaceUsage(
         memoryMib,
         cpuMillisPerWorker,
         memoryMibPerWorker,
+        NamedCounts.NONE,
         NamedCounts.NONE,
         NamedCounts.NONE);
   }
@@ -62,7 +65,9 @@ public record NamespaceUsage(
     if (job == null) {
       return EMPTY;
     }
-    NamespaceUsage requested = request.usage();
+    NamedCounts held = job.getSummary().heldClusterResources();
+    NamespaceUsage requested =
+        held.isEmpty() ? request.usage() : request.usage().withClusterResources(held);
     Allowance allowance = request.allowance();
     if (allowance.slotCount() > 0) {
       return requested.raiseTo(
@@ -77,6 +82,18 @@ public record NamespaceUsage(
             summary.heldCpuMillis(), summary.heldMemoryMib(), summary.heldDevices());
   }
 
+  private NamespaceUsage withClusterResources(NamedCounts held) {
+    return new NamespaceUsage(
+        jobCount,
+        cpuMillis,
+        memoryMib,
+        cpuMillisPerWorker,
+        memoryMibPerWorker,
+        devices,
+        devicesPerWorker,
+        held);
+  }
+
   private NamespaceUsage raiseTo(long minCpuMillis, long minMemoryMib, NamedCounts minDevices) {
     return minCpuMillis <= cpuMillis
             && minMemoryMib <= memoryMib
@@ -89,7 +106,8 @@ public record NamespaceUsage(
             cpuMillisPerWorker,
             memoryMibPerWorker,
             devices.max(minDevices),
-            devicesPerWorker);
+            devicesPerWorker,
+            heldClusterResources);
   }
 
   /** This must be the result of {@link #ofRequests} for {@code job}. */
@@ -171,7 +189,8 @@ public record NamespaceUsage(
     long otherCount = slotCount - largeCount;
     Resources resources = spec.getTask().getResources();
     return spec.getType() == JobType.SYSTEM
-        ? new NamespaceUsage(1, 0, 0, cpuMillis, memoryMib, NamedCounts.NONE, devices)
+        ? new NamespaceUsage(
+            1, 0, 0, cpuMillis, memoryMib, NamedCounts.NONE, devices, NamedCounts.NONE)
         : new NamespaceUsage(
             1,
             largeCount * cpuMillis + otherCount * resources.getCpuMillis(),
@@ -179,6 +198,7 @@ public record NamespaceUsage(
             0,
             0,
             devices.times(largeCount).plus(currentDevices.times(otherCount)),
+            NamedCounts.NONE,
             NamedCounts.NONE);
   }
 
@@ -212,6 +232,7 @@ public record NamespaceUsage(
         cpuMillisPerWorker - removed.cpuMillisPerWorker + added.cpuMillisPerWorker,
         memoryMibPerWorker - removed.memoryMibPerWorker + added.memoryMibPerWorker,
         devices.minus(removed.devices).plus(added.devices),
-        devicesPerWorker.minus(removed.devicesPerWorker).plus(added.devicesPerWorker));
+        devicesPerWorker.minus(removed.devicesPerWorker).plus(added.devicesPerWorker),
+        heldClusterResources.minus(removed.heldClusterResources).plus(added.heldClusterResources));
   }
 }

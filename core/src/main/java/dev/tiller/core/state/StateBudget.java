@@ -354,7 +354,8 @@ public final class StateBudget {
 
     return SLOT_BYTES
         + PORT_BYTES * resources.getPortNamesCount()
-        + DEVICE_BYTES * DeviceLimits.countDevices(resources);
+        + DEVICE_BYTES
+            * (DeviceLimits.countDevices(resources) + resources.getClusterResourcesCount());
   }
 
   /** A string takes up to two bytes of heap for each serialized one. */
@@ -370,7 +371,9 @@ public final class StateBudget {
             + 3L * spec.getLabelsCount()
             + task.getResources().getPortNamesCount()
             + 3L * task.getResources().getPortMappingsCount()
-            + 2L * task.getResources().getDevicesCount()
+            + 2L
+                * (task.getResources().getDevicesCount()
+                    + task.getResources().getClusterResourcesCount())
             + 4L * (task.getArtifactsCount() + task.getVolumesCount())
             + task.getHealthCheck().getCommandCount()
             + spec.getPlacement().getDatacentersCount()

@@ -21,6 +21,7 @@ import dev.tiller.server.http.endpoints.MonitoringEndpoints;
 import dev.tiller.server.http.endpoints.NamespaceEndpoints;
 import dev.tiller.server.http.endpoints.ProviderEndpoints;
 import dev.tiller.server.http.endpoints.ReleaseEndpoints;
+import dev.tiller.server.http.endpoints.ResourceEndpoints;
 import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
@@ -192,6 +193,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(new IdentityEndpoints(node, keyFile).createRoutes());
     routes.addAll(new LoginEndpoints(node, keyFile).createRoutes());
     routes.addAll(NamespaceEndpoints.createRoutes());
+    routes.addAll(ResourceEndpoints.createRoutes());
     routes.addAll(AuditEndpoints.createRoutes());
     routes.addAll(events.createRoutes());
     routes.addAll(

@@ -6,6 +6,8 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.Port;
+import dev.tiller.client.model.JobType;
+import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.model.DeviceLimits;
 import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.ResourceLimits;
@@ -52,6 +54,13 @@ final class ResourceFields {
     builder.addAllDevices(
         CountFields.parseCounts(
             "resources.devices", resources.devices(), DeviceLimits.MAX_DEVICE_COUNT));
+    builder.addAllClusterResources(
+        CountFields.parseCounts(
+            "resources.cluster", resources.cluster(), ClusterResources.MAX_UNIT_COUNT));
+    if (builder.getClusterResourcesCount() > 0 && job.type() == JobType.SYSTEM) {
+      throw new InvalidFieldException(
+          "resources.cluster", "does not apply to a system job, which runs on every worker");
+    }
     List<Port> ports =
         Fields.parseList("resources.ports", resources.ports(), MAX_PORT_COUNT, (_, port) -> port);
     if (!ports.isEmpty()) {
@@ -84,7 +93,8 @@ final class ResourceFields {
         resources.getMemoryLimitMib() == 0
             ? null
             : Units.formatMemory(resources.getMemoryLimitMib()),
-        CountFields.formatCounts(resources.getDevicesList()));
+        CountFields.formatCounts(resources.getDevicesList()),
+        CountFields.formatCounts(resources.getClusterResourcesList()));
   }
 
   private static void parseLimits(JobDefinition.Resources resources, Resources.Builder builder) {

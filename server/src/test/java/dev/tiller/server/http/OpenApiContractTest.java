@@ -135,6 +135,9 @@ class OpenApiContractTest {
         List.of("getNamespace", "listNamespaces", "deleteNamespace", "listAuditEntries")) {
       callOperation(id, "team", null, 200);
     }
+    callOperation("putResource", "seats", "{\"limit\": 5}", 200);
+    callOperation("listResources", "", null, 200);
+    callOperation("deleteResource", "seats", null, 200);
     callOperation("drainWorker", "worker-1", "{\"deadline\": \"1h\"}", 200);
     callOperation("getWorker", "worker-1", null, 200);
     callOperation("cordonWorker", "worker-1", null, 200);

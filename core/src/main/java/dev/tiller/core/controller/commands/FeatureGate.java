@@ -46,6 +46,12 @@ public final class FeatureGate {
               "affinities", command -> command.getPutJob().getSpec().getAffinitiesCount() > 0),
           new Feature("export", command -> command.getPutJob().getSpec().hasExport()),
           new Feature("a template that lists exports", FeatureGate::listsExports),
+          new Feature(
+              "resources.cluster",
+              command ->
+                  command.getPutJob().getSpec().getTask().getResources().getClusterResourcesCount()
+                      > 0),
+          new Feature("a counted resource", Command::hasSetClusterResource),
           new Feature("a cordon", Command::hasCordonWorker),
           new Feature("permissions", command -> command.getPutToken().getPermissionsCount() > 0),
           new Feature(

@@ -78,7 +78,8 @@ final class Partition implements ForkedJobQueue.PassQueue {
             shared.workerWatcher(),
             shared.finishedJobs(),
             shared.bulkWindow(),
-            shared.heldJobs());
+            shared.heldJobs(),
+            shared.resourceQueue());
     jobCommands = new JobCommands(fork, queue);
     taskReports =
         new TaskReports(

@@ -6,6 +6,7 @@ import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.ClusterResourceQueue;
 import dev.tiller.core.jobs.FinishedJobs;
 import dev.tiller.core.jobs.GuardedReconciler;
 import dev.tiller.core.jobs.HeldJobs;
@@ -31,4 +32,5 @@ public record SharedComponents(
     FinishedJobs finishedJobs,
     BulkWindow bulkWindow,
     HeldJobs heldJobs,
+    ClusterResourceQueue resourceQueue,
     ControllerCounters counters) {}

@@ -61,6 +61,7 @@ public final class AuditRecords {
       case CORDON_WORKER -> "enable=" + command.getCordonWorker().getEnable();
       case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
       case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
+      case SET_CLUSTER_RESOURCE -> "limit=" + command.getSetClusterResource().getCount();
       case PUT_TOKEN -> describeToken(command.getPutToken());
       case PUT_IDENTITY_PROVIDER -> "issuer=" + command.getPutIdentityProvider().getIssuer();
       case PUT_NAMESPACE -> describeLimits(command);

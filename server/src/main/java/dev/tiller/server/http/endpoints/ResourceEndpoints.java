@@ -1,0 +1,77 @@
+package dev.tiller.server.http.endpoints;
+
+import static dev.tiller.core.model.Token.Role.ADMIN;
+import static dev.tiller.core.model.Token.Role.READ;
+
+import com.google.common.collect.Sets;
+import dev.tiller.client.model.Acknowledgement;
+import dev.tiller.client.model.Page;
+import dev.tiller.client.model.ResourceInfo;
+import dev.tiller.client.model.ResourceLimit;
+import dev.tiller.core.decision.ClusterResources;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.NamedCounts;
+import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.Paging;
+import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.jobspec.CountFields;
+import dev.tiller.server.jobspec.Fields;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The counted resources of the cluster. */
+public final class ResourceEndpoints {
+  private ResourceEndpoints() {}
+
+  public static List<Route> createRoutes() {
+    return List.of(
+        Route.defineRoute(
+                "GET",
+                "/v1/resources",
+                READ,
+                "listResources",
+                "List the cluster's counted resources by name")
+            .buildPaged(ResourceInfo.class, ResourceEndpoints::listResources),
+        Route.defineRoute(
+                "PUT",
+                "/v1/resources/{name}",
+                ADMIN,
+                "putResource",
+                "Create a counted resource, or change its limit")
+            .withBody(ResourceLimit.class)
+            .buildJson(Acknowledgement.class, ResourceEndpoints::putResource),
+        Route.defineRoute(
+                "DELETE",
+                "/v1/resources/{name}",
+                ADMIN,
+                "deleteResource",
+                "Delete a counted resource; its tasks keep running")
+            .buildJson(Acknowledgement.class, exchange -> setLimit(exchange, 0)));
+  }
+
+  private static CompletableFuture<Page<ResourceInfo>> listResources(Exchange exchange) {
+    var paging = new Paging(exchange);
+    return exchange.readState(
+        state -> state.getNamespaces().getRecordCount(),
+        state -> {
+          NamedCounts limits = ClusterResources.getLimits(state);
+          NamedCounts used = state.getNamespaces().sumClusterResources();
+          return paging.selectByName(
+              Sets.union(limits.getNames(), used.getNames()).stream(),
+              name -> name,
+              name -> new ResourceInfo(name, limits.getCount(name), used.getCount(name)));
+        });
+  }
+
+  private static CompletableFuture<Acknowledgement> putResource(Exchange exchange) {
+    int limit = Fields.requirePresent("limit", exchange.parseBody(ResourceLimit.class).limit());
+    return setLimit(
+        exchange, Fields.requireRange("limit", limit, 1, ClusterResources.MAX_UNIT_COUNT));
+  }
+
+  private static CompletableFuture<Acknowledgement> setLimit(Exchange exchange, int limit) {
+    String name = CountFields.parseName("name", exchange.getPathName());
+    return Results.submitAndAcknowledge(
+        exchange, Command.newBuilder().setSetClusterResource(NamedCounts.createEntry(name, limit)));
+  }
+}
