@@ -22,3 +22,8 @@ The queue decides only turns. `JobEdit` checks each start against the state, so 
 - The sum is derived. Unlike the choice of a device, a start does not recount it, so damage to it in memory could admit too many tasks until the scrubber repairs it.
 - No preemption. The victim search is by worker, and a victim for a seat may be anywhere.
 - I expected a service that holds every seat to finish a rollout with `max_surge`. It waits, as it does [without a spare worker](bug-N452-surge-without-spare-worker.md).
+
+## Checks
+
+On three real servers, the agent of the only seat's task was paused, its job stopped, and the leader changed. The task printed its last line 9 s later, and the waiting job's task its first after 12 s.
+1,300 simulator seeds with devices, a third of them with seats, had no violation; in one, the new checker itself threw on a purged job. `mixed-wave --scale 0.02 --with devices` had none in one run.

@@ -41,3 +41,19 @@ A node of another offered device is dropped from the edits. Not applied: `additi
 
 `nvidia-smi -q -x` is the only form with both the memory and the minor number, and the minor number is not the index. If it fails at an agent's restart, as after a driver upgrade without a reboot,
 the worker offers no GPU and loses its attributes.
+
+**Nothing here has run on a real GPU.** On real processes, a script stood in for `nvidia-smi` and zero devices for the nodes: each task got its UUID, and could open only its own node.
+Whether CUDA skips a GPU whose node answers EACCES, and whether NVIDIA's CDI hooks work in a user namespace, is untested.
+
+## Cost for other jobs
+
+`tiller-bench loop --scale 0.1` has no devices. Three alternate runs on a busy machine, before and after this change and [counted resources](cluster-resources.md), for each change of a job:
+
+| | Before | After |
+|---|---|---|
+| Deciding, µs of the leader's thread | 201, 184, 170 | 194, 183, 176 |
+| Planning, µs | 25.8, 23.6, 22.8 | 26.0, 24.2, 24.4 |
+| Deciding, KB allocated | 78.0, 78.0, 77.9 | 79.1, 79.2, 79.1 |
+| Applying, KB allocated | 53.1, 53.0, 52.9 | 54.0, 54.0, 54.0 |
+
+The digests are equal. So the cost is not zero: 1.5 to 2% more allocation, probably the further references in tasks, workers and summaries, and 1 to 7% more time in the planner.

@@ -74,7 +74,7 @@ final class FreeCapacity {
   /** Returns a worker on which the expectation's task would have fitted, with all its gang. */
   Optional<WorkerRecord> findHost(Expectation expectation) {
     TraceJob job = expectation.job;
-    if (job.isLimited()) {
+    if (job.hasLimits()) {
       return Optional.empty();
     } else if (job.type() == JobType.SYSTEM) {
       return Optional.of(history.workers.get(expectation.slot))

@@ -28,7 +28,7 @@ final class LimitCheck {
     Map<DeviceKey, List<Run>> runsByDevice = new HashMap<>();
     List<Run> runsWithSeats = new ArrayList<>();
     for (MatchedJob job : jobs) {
-      if (job.expectations().stream().noneMatch(expectation -> expectation.job.isLimited())) {
+      if (job.expectations().stream().noneMatch(expectation -> expectation.job.hasLimits())) {
         continue;
       }
       List<Run> runs = new ArrayList<>();

@@ -157,7 +157,7 @@ public record TraceJob(
   }
 
   /** Whether its slots may wait although a worker has the CPU and memory for them. */
-  public boolean isLimited() {
+  public boolean hasLimits() {
     return parallelism > 0 || gpus > 0 || seats > 0;
   }
 
