@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -88,7 +89,8 @@ public final class Leadership {
       long term,
       long epoch,
       ClusterState applied,
-      Supplier<ClusterState> published) {
+      Supplier<ClusterState> published,
+      Consumer<byte[]> proposeEntry) {
     this.published = published;
     this.context = context;
     this.epoch = epoch;
@@ -96,9 +98,7 @@ public final class Leadership {
     this.proposed = new ProposedState(applied, context.serverId(), term);
     proposed.deferHashes();
     this.encoder =
-        new EntryEncoder(
-            context.environment().getExecutor(Component.ENCODER),
-            bytes -> context.getLog().proposeEntry(term, bytes));
+        new EntryEncoder(context.environment().getExecutor(Component.ENCODER), proposeEntry);
     setTime();
     this.roundTask =
         new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runRound);

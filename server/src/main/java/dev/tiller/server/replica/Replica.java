@@ -172,7 +172,15 @@ public final class Replica {
   public Leadership startLeadership(long term, long epoch) {
     firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
-    leadership = new Leadership(context, peers, term, epoch, applied, publisher::getState);
+    leadership =
+        new Leadership(
+            context,
+            peers,
+            term,
+            epoch,
+            applied,
+            publisher::getState,
+            bytes -> context.getLog().proposeEntry(term, bytes));
     leadership.getController().queueUnsettledJobs(recentJobs.listJobNames());
     return leadership;
   }
