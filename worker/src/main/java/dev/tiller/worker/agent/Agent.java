@@ -1,7 +1,6 @@
 package dev.tiller.worker.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Slots;
@@ -36,14 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Agent {
   private static final Logger logger = LoggerFactory.getLogger(Agent.class);
-  private static final long MAX_RENEWAL_INTERVAL_NANOS = SECONDS.toNanos(2);
-  private static final int MIN_RENEWALS_PER_LEASE = 5;
-  private static final int MAX_GRANT_TIMEOUT_FACTOR = 3;
-  private static final int MIN_WAITS_PER_HEADROOM = 4;
-
-  /** A shutdown that takes longer is announced. Its last reports wait as long for a connection. */
-  private static final long SHUTDOWN_DELAY_NANOS = SECONDS.toNanos(1);
-
   private final String workerName;
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -58,6 +49,7 @@ public final class Agent {
   private final LateGrantLog lateGrants;
   private final TaskTable tasks;
   private final PromiseRequester promises;
+  private final RenewalTimers timers;
   private final InputTable inputs;
   private final VolumeTable volumes;
   private final DownloadRelay downloads;
@@ -75,14 +67,7 @@ public final class Agent {
   /** Of the last honored grant. */
   private long renewalSequence;
 
-  private @Nullable Timer renewalTimer;
-  private long scheduledIntervalNanos;
-  private @Nullable Timer grantTimer;
-  private long timedRequestId;
   private String lastRefusal = "";
-
-  /** Runs once between two grants, if a task waits for the second. */
-  private @Nullable Timer probeTimer;
 
   /** Lets tasks that exit together share one renewal. */
   private @Nullable Timer exitRenewalTimer;
@@ -90,11 +75,7 @@ public final class Agent {
   /** True while a driver's report must not start tasks or send messages, as the caller will. */
   private boolean reconciling;
 
-  private @Nullable Runnable shutdownCallback;
-
-  /** The registration has the attribute that keeps new tasks away. */
-  private boolean exiting;
-
+  private @Nullable AgentShutdown shutdown;
   private boolean closed;
 
   public Agent(
@@ -121,6 +102,8 @@ public final class Agent {
         new GatewayLinks(config, historyStore, loop, random, connector, new LinkListener());
     this.downloads = new DownloadRelay(config.info(), driver, links);
     this.promises = new PromiseRequester(loop, driver, links, tasks);
+    this.timers =
+        new RenewalTimers(loop, random, links, tasks, promises, lateGrants, new TimerOwner());
     this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
     this.earlierResults = new EarlierResults(driver, hedger);
     this.history = new FollowedHistory(historyStore, links::updateStandbys);
@@ -142,22 +125,22 @@ public final class Agent {
     links.close();
     fetcher.cancelTimer();
     promises.cancelTimer();
-    cancelGrantTimer();
-    cancelRenewalTimer();
+    timers.cancelTimers();
   }
 
   /** Stops every task, reports them as WORKER_STOPPED, closes, and then runs {@code callback}. */
   public void shutDown(Runnable callback) {
-    shutdownCallback = callback;
+    AgentShutdown started = new AgentShutdown(loop, links, tasks, () -> closed, () -> leaveCluster(callback));
+    shutdown = started;
     reconcileTasks();
     if (!closed) {
-      loop.scheduleAction(SHUTDOWN_DELAY_NANOS, this::announceExit);
+      started.scheduleAnnouncement();
     }
   }
 
   /** Call it repeatedly: it waits for a grant and a gateway, so that it delays no renewal. */
   public void updateDiskPressure(boolean pressure) {
-    if (hasJoined() && links.getPrimaryServerId() != 0 && shutdownCallback == null) {
+    if (hasJoined() && links.getPrimaryServerId() != 0 && shutdown == null) {
       links.setFlagAttribute(Capabilities.DISK_PRESSURE_ATTRIBUTE, pressure);
     }
   }
@@ -248,18 +231,13 @@ public final class Agent {
     driver.extendLeases(leaseStartNanos, renewals.getTerms(requestId));
     promises.recordGrant(leaseStartNanos, renewals.getTerms(requestId));
     tasks.queueReportsSentBefore(requestId);
-    if (exiting) {
+    if (shutdown != null && shutdown.isAnnounced()) {
       sendReports();
     }
     earlierResults.sendResults(history.getPosition());
     inputs.requestUnconfirmedInputs();
     lastRefusal = "";
-    if (probeTimer != null) {
-      probeTimer.cancel();
-      probeTimer = null;
-    }
-    if (requestId >= timedRequestId) {
-      cancelGrantTimer();
+    if (timers.recordGrant(requestId)) {
       links.recordTimelyGrant();
       fetcher.requestFromPrimary();
     } else {
@@ -273,8 +251,11 @@ public final class Agent {
     if (closed) {
       return;
     }
-    if (shutdownCallback != null) {
-      continueShutdown(shutdownCallback);
+    if (shutdown != null) {
+      reconciling = true;
+      tasks.stopAllTasks();
+      reconciling = false;
+      shutdown.continueShutdown();
       return;
     }
     reconciling = true;
@@ -288,48 +269,21 @@ public final class Agent {
     if (request != null) {
       hedger.sendInputRequest(request.setPosition(history.getPosition()));
     }
-    if (needsGrant && probeTimer == null) {
-      probeTimer = loop.scheduleAction(hedger.getTimeoutNanos(), links::probeStandbys);
+    if (needsGrant) {
+      timers.scheduleProbe(hedger.getTimeoutNanos());
     }
     if ((needsGrant && !renewals.isAwaitingGrant())
         || (tasks.hasDeferredLease() && !renewals.isAwaitingUrgentGrant())
-        || getRenewalIntervalNanos() < scheduledIntervalNanos) {
+        || timers.hasIntervalShrunk()) {
       sendRenewal();
     }
   }
 
-  private void announceExit() {
-    if (!closed) {
-      exiting = true;
-      links.setFlagAttribute(Capabilities.EXITING_ATTRIBUTE, true);
-    }
-  }
-
-  /** Reports wait for the end or a grant while exiting, or replacements would be placed here. */
-  private void continueShutdown(Runnable callback) {
-    reconciling = true;
-    tasks.stopAllTasks();
-    reconciling = false;
-    if (tasks.hasStartedTasks()) {
-      return;
-    }
-    if (exiting && links.getPrimaryServerId() == 0) {
-      loop.scheduleAction(SHUTDOWN_DELAY_NANOS, () -> finishShutdown(callback));
-    } else if (exiting) {
-      // The caller may be in the middle of a change of connections.
-      loop.scheduleAction(0, () -> finishShutdown(callback));
-    } else {
-      finishShutdown(callback);
-    }
-  }
-
-  private void finishShutdown(Runnable callback) {
-    if (!closed) {
-      sendReports();
-      links.sendOnPrimary(WorkerMessage.newBuilder().setLeave(Leave.getDefaultInstance()).build());
-      close();
-      callback.run();
-    }
+  private void leaveCluster(Runnable callback) {
+    sendReports();
+    links.sendOnPrimary(WorkerMessage.newBuilder().setLeave(Leave.getDefaultInstance()).build());
+    close();
+    callback.run();
   }
 
   private void sendReports() {
@@ -340,8 +294,7 @@ public final class Agent {
   }
 
   private void sendRenewal() {
-    cancelRenewalTimer();
-    scheduledIntervalNanos = getRenewalIntervalNanos();
+    timers.resetInterval();
     if (links.getPrimaryServerId() == 0) {
       return;
     }
@@ -354,77 +307,30 @@ public final class Agent {
             .setNeedsFullAssignment(assignments.needsFullAssignment())
             .setUrgent(tasks.hasDeferredLease())
             .setRequestsLaunches(hasJoined()));
-    scheduleRenewal(0);
-    if (grantTimer == null) {
-      timedRequestId = requestId;
-      scheduleGrantTimeout();
-    }
-  }
-
-  /** {@code elapsedNanos} is the part of the interval that has already passed. */
-  private void scheduleRenewal(long elapsedNanos) {
-    // Without a takeover, only an overdue grant reveals a silent primary.
-    long intervalNanos = scheduledIntervalNanos / (links.isTakeoverUnavailable() ? 2 : 1);
-    long delayNanos = random.nextLong(intervalNanos * 9 / 10, intervalNanos * 11 / 10);
-    cancelRenewalTimer();
-    renewalTimer = loop.scheduleAction(Math.max(0, delayNanos - elapsedNanos), this::sendRenewal);
-  }
-
-  private void cancelRenewalTimer() {
-    if (renewalTimer != null) {
-      renewalTimer.cancel();
-    }
-  }
-
-  /** The timeout grows, so that a slow cluster is not left before it can answer. */
-  private void scheduleGrantTimeout() {
-    long timeoutNanos =
-        getRenewalIntervalNanos()
-            / 2
-            * Math.min(links.getOverdueGrantCount() + 1, MAX_GRANT_TIMEOUT_FACTOR);
-    if (links.getOverdueGrantCount() > 0) {
-      timeoutNanos = limitWaitNanos(timeoutNanos, getRenewalIntervalNanos() / 2);
-    }
-    grantTimer =
-        loop.scheduleAction(
-            random.nextLong(timeoutNanos, timeoutNanos * 3 / 2),
-            () -> {
-              grantTimer = null;
-              lateGrants.recordOverdueGrant(getLeaseAgeNanos(), getRenewalIntervalNanos());
-              links.recordOverdueGrant();
-              if (grantTimer == null) {
-                scheduleGrantTimeout();
-              }
-            });
-  }
-
-  /**
-   * Leaves time for further attempts before a lease ends. Never limits below {@code floorNanos}.
-   */
-  private long limitWaitNanos(long waitNanos, long floorNanos) {
-    // Until the first grant, the tasks run on the lease of an earlier agent.
-    long startNanos =
-        hasJoined() ? leaseStartNanos : driver.findLeaseStartNanos().orElse(leaseStartNanos);
-    long headroomNanos =
-        tasks.findLeaseHeadroomNanos(
-            loop.readRawNanos() - startNanos, promises.getRemainingNanos());
-    return Math.min(waitNanos, Math.max(floorNanos, headroomNanos / MIN_WAITS_PER_HEADROOM));
+    timers.recordRenewal(requestId);
   }
 
   private long getLeaseAgeNanos() {
     return loop.readRawNanos() - leaseStartNanos;
   }
 
-  private void cancelGrantTimer() {
-    if (grantTimer != null) {
-      grantTimer.cancel();
-      grantTimer = null;
+  private final class TimerOwner implements RenewalTimers.Owner {
+    @Override
+    public void sendRenewal() {
+      Agent.this.sendRenewal();
     }
-  }
 
-  private long getRenewalIntervalNanos() {
-    return Math.min(
-        MAX_RENEWAL_INTERVAL_NANOS, tasks.getShortestLeaseNanos() / MIN_RENEWALS_PER_LEASE);
+    @Override
+    public long getLeaseAgeNanos() {
+      return Agent.this.getLeaseAgeNanos();
+    }
+
+    @Override
+    public long getTaskLeaseAgeNanos() {
+      long startNanos =
+          hasJoined() ? leaseStartNanos : driver.findLeaseStartNanos().orElse(leaseStartNanos);
+      return loop.readRawNanos() - startNanos;
+    }
   }
 
   private final class AssignmentListener implements AssignmentReceiver.Listener {
@@ -452,7 +358,7 @@ public final class Agent {
   private final class LinkListener implements GatewayLinks.Listener {
     @Override
     public void onPrimaryChanged() {
-      cancelGrantTimer();
+      timers.cancelGrantTimer();
       promises.recordNewPrimary();
       hedger.replaceRequests(this::resendRequests);
     }
@@ -517,7 +423,7 @@ public final class Agent {
 
     @Override
     public long getRenewalIntervalNanos() {
-      return Agent.this.getRenewalIntervalNanos();
+      return timers.getRenewalIntervalNanos();
     }
 
     @Override
@@ -527,7 +433,7 @@ public final class Agent {
 
     @Override
     public long limitWaitNanos(long waitNanos, long floorNanos) {
-      return Agent.this.limitWaitNanos(waitNanos, floorNanos);
+      return timers.limitWaitNanos(waitNanos, floorNanos);
     }
 
     private void recordInputs(GatewayLink link, TaskInputs received) {
@@ -556,7 +462,7 @@ public final class Agent {
       honorGrants();
       if (links.suspectStandbys(grant.getFailedServerIdsList())) {
         // The pending renewal was scheduled for a worker that has a standby.
-        scheduleRenewal(getLeaseAgeNanos());
+        timers.scheduleRenewal(getLeaseAgeNanos());
       }
     }
 
