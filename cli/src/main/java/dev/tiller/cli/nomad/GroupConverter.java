@@ -46,7 +46,7 @@ final class GroupConverter {
     }
     convertEphemeralDisk();
     ObjectNode resources = output.withObjectProperty("resources");
-    ResourceConverter.convertResources(group, resources);
+    ResourceConverter.convertResources(group, resources, findings);
     ports.writePorts(resources);
     new PlacementConverter(group, output, findings).convertPlacement();
     new ServiceConverter(group, ports, mainVariables, output, findings).convertServices();

@@ -1,5 +1,7 @@
 package dev.tiller.cli.nomad;
 
+import com.google.common.base.Splitter;
+import java.util.List;
 import dev.tiller.cli.nomad.syntax.Block;
 import dev.tiller.server.jobspec.Units;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,7 +25,18 @@ final class ResourceConverter {
     return memoryMib > 0 ? memoryMib : 300;
   }
 
-  static void convertResources(NomadGroup group, ObjectNode output) {
+  /** A device is named TYPE, VENDOR/TYPE or VENDOR/TYPE/MODEL. */
+  private static void addDevice(Block device, ObjectNode output, Findings findings) {
+    List<String> parts = Splitter.on('/').splitToList(device.getText("name", device.getLabel()));
+    String kind = parts.get(Math.min(1, parts.size() - 1));
+    ObjectNode devices = output.withObjectProperty("devices");
+    devices.put(kind, devices.path(kind).asInt(0) + device.getInteger("count", 1));
+    if (parts.size() > 2) {
+      findings.addUnsupported(device.getLine(), "the device's model %s: add a constraint on the workers", parts.get(2));
+    }
+  }
+
+  static void convertResources(NomadGroup group, ObjectNode output, Findings findings) {
     long cpuMhz = 0;
     long memoryMib = 0;
     long memoryLimitMib = 0;
@@ -31,6 +44,7 @@ final class ResourceConverter {
     for (Block task : group.tasks()) {
       Block resources = task.getBlock("resources");
       Block config = task.getBlock("config");
+      resources.listBlocks("device").forEach(device -> addDevice(device, output, findings));
       cpuMhz += getCpuMhz(task);
       memoryMib += getMemoryMib(task);
       memoryLimitMib +=

@@ -1,5 +1,7 @@
 package dev.tiller.cli.nomad;
 
+import org.apache.commons.lang3.StringUtils;
+import com.google.common.base.Splitter;
 import dev.tiller.cli.nomad.syntax.Block;
 import dev.tiller.server.ingress.TraefikTags;
 import java.util.ArrayList;
@@ -61,6 +63,8 @@ record ServiceConverter(
       findings.addNote(line, "if Traefik runs in another namespace, name that in export.to");
     }
     tags.replaceAll(this::convertTraefikTag);
+    String allTags = String.join("\n", tags);
+    tags.replaceAll(tag -> qualifyMiddlewares(tag, allTags, line));
     tags.removeIf(tag -> {
       String error = tag.startsWith(TRAEFIK_PREFIX) ? TraefikTags.findError(tag) : null;
       if (error != null) {
@@ -79,6 +83,25 @@ record ServiceConverter(
     String key = converted.substring(0, converted.indexOf('=') + 1);
     String port = ports.findName(converted.substring(key.length()));
     return key.endsWith(".server.port=") && port != null ? key + port : converted;
+  }
+
+  /** A job can use only its own middlewares, and those of Traefik's files. */
+  private String qualifyMiddlewares(String tag, String allTags, int line) {
+    String key = tag.substring(0, tag.indexOf('=') + 1);
+    if (!key.startsWith(TRAEFIK_PREFIX) || !key.endsWith(".middlewares=")) {
+      return tag;
+    }
+    List<String> names = new ArrayList<>();
+    for (String name : Splitter.on(',').trimResults().omitEmptyStrings().split(tag.substring(key.length()))) {
+      if (name.endsWith("@file") || allTags.contains("traefik.http.middlewares." + name + ".")) {
+        names.add(name);
+      } else {
+        String localName = StringUtils.substringBefore(name, '@');
+        findings.addNote(line, "define the middleware %s in a configuration file of Traefik", localName);
+        names.add(localName + "@file");
+      }
+    }
+    return key + String.join(",", names);
   }
 
   /** The routers of a second service name a Traefik service for its port. */

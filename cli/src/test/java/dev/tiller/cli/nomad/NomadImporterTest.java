@@ -75,6 +75,32 @@ class NomadImporterTest {
   }
 
   @Test
+  void devicesKeepTheirTypeAndCount() {
+    Conversion conversion = convertTask("resources { device \"nvidia/gpu\" { count = 2 }\n device \"xilinx/fpga/u250\" {} }");
+
+    assertThat(readJobs(conversion).getFirst().resources().devices()).isEqualTo(Map.of("gpu", 2, "fpga", 1));
+    assertThat(listUnsupported(conversion)).singleElement().asString().contains("model u250");
+  }
+
+  @Test
+  void middlewareOfAnotherJobMovesToTraefiksFile() {
+    Conversion conversion =
+        convertTask(
+            """
+            resources { network { port "http" {} } }
+            service {
+              port = "http"
+              tags = ["traefik.enable=true", "traefik.http.routers.a.rule=Host(`a.example`)",
+                "traefik.http.routers.a.middlewares=login@consulcatalog, zip@nomad",
+                "traefik.http.middlewares.zip.compress=true"]
+            }
+            """);
+
+    assertThat(listUnsupported(conversion)).isEmpty();
+    assertThat(readJobs(conversion).getFirst().tags()).contains("traefik.http.routers.a.middlewares=login@file,zip");
+  }
+
+  @Test
   void groupsBecomeJobsThatListEachOther() throws IOException {
     List<JobDefinition> jobs = readJobs(convertSample("web.nomad.hcl"));
 
