@@ -1,9 +1,9 @@
 package dev.tiller.cli.nomad;
 
 import com.google.common.base.Splitter;
-import java.util.List;
 import dev.tiller.cli.nomad.syntax.Block;
 import dev.tiller.server.jobspec.Units;
+import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Adds up the resources of a group's tasks, which share one limit in Tiller. */
@@ -32,7 +32,8 @@ final class ResourceConverter {
     ObjectNode devices = output.withObjectProperty("devices");
     devices.put(kind, devices.path(kind).asInt(0) + device.getInteger("count", 1));
     if (parts.size() > 2) {
-      findings.addUnsupported(device.getLine(), "the device's model %s: add a constraint on the workers", parts.get(2));
+      findings.addUnsupported(
+          device.getLine(), "the device's model %s: add a constraint on the workers", parts.get(2));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.tiller.cli.nomad;
 
-import org.apache.commons.lang3.StringUtils;
 import com.google.common.base.Splitter;
 import dev.tiller.cli.nomad.syntax.Block;
 import dev.tiller.server.ingress.TraefikTags;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -92,12 +92,14 @@ record ServiceConverter(
       return tag;
     }
     List<String> names = new ArrayList<>();
-    for (String name : Splitter.on(',').trimResults().omitEmptyStrings().split(tag.substring(key.length()))) {
+    for (String name :
+        Splitter.on(',').trimResults().omitEmptyStrings().split(tag.substring(key.length()))) {
       if (name.endsWith("@file") || allTags.contains("traefik.http.middlewares." + name + ".")) {
         names.add(name);
       } else {
         String localName = StringUtils.substringBefore(name, '@');
-        findings.addNote(line, "define the middleware %s in a configuration file of Traefik", localName);
+        findings.addNote(
+            line, "define the middleware %s in a configuration file of Traefik", localName);
         names.add(localName + "@file");
       }
     }

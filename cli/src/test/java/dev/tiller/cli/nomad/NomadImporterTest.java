@@ -76,9 +76,12 @@ class NomadImporterTest {
 
   @Test
   void devicesKeepTheirTypeAndCount() {
-    Conversion conversion = convertTask("resources { device \"nvidia/gpu\" { count = 2 }\n device \"xilinx/fpga/u250\" {} }");
+    Conversion conversion =
+        convertTask(
+            "resources { device \"nvidia/gpu\" { count = 2 }\n device \"xilinx/fpga/u250\" {} }");
 
-    assertThat(readJobs(conversion).getFirst().resources().devices()).isEqualTo(Map.of("gpu", 2, "fpga", 1));
+    assertThat(readJobs(conversion).getFirst().resources().devices())
+        .isEqualTo(Map.of("gpu", 2, "fpga", 1));
     assertThat(listUnsupported(conversion)).singleElement().asString().contains("model u250");
   }
 
@@ -97,7 +100,8 @@ class NomadImporterTest {
             """);
 
     assertThat(listUnsupported(conversion)).isEmpty();
-    assertThat(readJobs(conversion).getFirst().tags()).contains("traefik.http.routers.a.middlewares=login@file,zip");
+    assertThat(readJobs(conversion).getFirst().tags())
+        .contains("traefik.http.routers.a.middlewares=login@file,zip");
   }
 
   @Test

@@ -37,7 +37,6 @@ public final class Agent {
   private static final Logger logger = LoggerFactory.getLogger(Agent.class);
   private final String workerName;
   private final EventLoop loop;
-  private final RandomGenerator random;
   private final Driver driver;
   private final LogReader logReader;
   private final GatewayLinks links;
@@ -89,7 +88,6 @@ public final class Agent {
       HistoryStore historyStore) {
     this.workerName = config.info().getName();
     this.loop = loop;
-    this.random = random;
     this.driver = driver;
     this.logReader = logReader;
     this.renewals = new RenewalLog(loop.readNanos());
@@ -130,7 +128,8 @@ public final class Agent {
 
   /** Stops every task, reports them as WORKER_STOPPED, closes, and then runs {@code callback}. */
   public void shutDown(Runnable callback) {
-    AgentShutdown started = new AgentShutdown(loop, links, tasks, () -> closed, () -> leaveCluster(callback));
+    AgentShutdown started =
+        new AgentShutdown(loop, links, tasks, () -> closed, () -> leaveCluster(callback));
     shutdown = started;
     reconcileTasks();
     if (!closed) {
