@@ -383,8 +383,8 @@ public final class TillerServer implements AutoCloseable {
     private final CompletableFuture<ThreadTimesReader> timesReader =
         CompletableFuture.supplyAsync(ThreadTimesReader::new, getExecutor(Component.BACKGROUND));
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
-    private final ListMapper partitionMapper = CallerRunsListMapper.createForApply();
-    private final ListMapper roundMapper = CallerRunsListMapper.createForRounds();
+    private final ListMapper partitionMapper =
+        CallerRunsListMapper.createForProcessors("partition");
     private final Transport workerTransport;
 
     Environment(Transport workerTransport) {
@@ -437,11 +437,6 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public ListMapper getPartitionMapper() {
       return partitionMapper;
-    }
-
-    @Override
-    public ListMapper getRoundMapper() {
-      return roundMapper;
     }
 
     @Override

@@ -18,7 +18,7 @@ final class LoopFollower {
   /** This many entries of the default size fill one call of a server's log listener. */
   private static final int ENTRIES_PER_CALL = 6;
 
-  private final ListMapper mapper = CallerRunsListMapper.createForApply();
+  private final ListMapper mapper = CallerRunsListMapper.createForProcessors("partition");
   private final ParallelApplier applier =
       new ParallelApplier(mapper, ParallelApplier.MIN_WRITE_COUNT);
   private ClusterState state = ClusterState.EMPTY;

@@ -66,7 +66,7 @@ final class LoopRun {
     leader =
         new LoopLeader(
             random.nextLong(),
-            isSerial ? Optional.empty() : Optional.of(CallerRunsListMapper.createForRounds()));
+            isSerial ? Optional.empty() : Optional.of(CallerRunsListMapper.createForProcessors("partition")));
     planner = new Planner(random.split(), Effort.UNLIMITED);
     earlyPlanner = new Planner(random.split(), Effort.QUICK);
   }

@@ -149,13 +149,8 @@ public interface ServerEnvironment {
     return ListMapper.SEQUENTIAL;
   }
 
-  /** Returns the threads that help the replica's to apply entries. They do nothing else. */
+  /** Returns the threads that help the replica's with the job partitions. They do nothing else. */
   default ListMapper getPartitionMapper() {
-    return ListMapper.SEQUENTIAL;
-  }
-
-  /** Like {@link #getPartitionMapper}, for a leader's rounds. */
-  default ListMapper getRoundMapper() {
     return ListMapper.SEQUENTIAL;
   }
 
@@ -169,7 +164,7 @@ public interface ServerEnvironment {
    * further threads, because partitions add work.
    */
   default OptionalInt getMinPartitionedCost() {
-    return getRoundMapper().equals(ListMapper.SEQUENTIAL)
+    return getPartitionMapper().equals(ListMapper.SEQUENTIAL)
         ? OptionalInt.empty()
         : OptionalInt.of(PartitionedRounds.DEFAULT_MIN_COST);
   }

@@ -25,50 +25,31 @@ public final class CallerRunsListMapper implements ListMapper {
   private static final int MAX_THREAD_COUNT = 8;
 
   /** On a virtual machine, waking a thread takes 30 to 50 microseconds of CPU time. */
-  static final long ROUND_MICROS_PER_THREAD = 300;
-
-  /**
-   * Threads add a tenth to two thirds to the CPU time of apply, which limits nothing while a server
-   * keeps up. So one full entry gets one thread, and only a backlog gets more.
-   */
-  static final long APPLY_MICROS_PER_THREAD = 2_000;
+  private static final long MIN_MICROS_PER_THREAD = 300;
 
   private static final ThreadLocal<long[]> WAIT_NANOS = ThreadLocal.withInitial(() -> new long[1]);
 
   private final Executor pool;
   private final int poolThreadCount;
-  private final long microsPerThread;
 
-  CallerRunsListMapper(Executor pool, int poolThreadCount, long microsPerThread) {
-    this.microsPerThread = microsPerThread;
+  CallerRunsListMapper(Executor pool, int poolThreadCount) {
     this.pool = pool;
     this.poolThreadCount = poolThreadCount;
   }
 
-  /** Creates the mapper of a leader's rounds, whose duration limits the cluster's rate. */
-  public static ListMapper createForRounds() {
-    return createMapper(ROUND_MICROS_PER_THREAD);
-  }
-
-  /** Creates the mapper that decodes and applies entries. */
-  public static ListMapper createForApply() {
-    return createMapper(APPLY_MICROS_PER_THREAD);
-  }
-
-  /** The mapper has its own daemon threads, which start on demand and end when idle. */
-  private static ListMapper createMapper(long microsPerThread) {
+  /** Creates a mapper with its own daemon threads, which start on demand and end when idle. */
+  public static ListMapper createForProcessors(String threadName) {
     int count = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()) - 1;
     ForkJoinPool.ForkJoinWorkerThreadFactory threadFactory =
         pool -> {
           ForkJoinWorkerThread thread =
               ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-          thread.setName("partition");
+          thread.setName(threadName);
           return thread;
         };
     return count == 0
         ? SEQUENTIAL
-        : new CallerRunsListMapper(
-            new ForkJoinPool(count, threadFactory, null, true), count, microsPerThread);
+        : new CallerRunsListMapper(new ForkJoinPool(count, threadFactory, null, true), count);
   }
 
   /** Returns how long the current thread has waited for pool threads, in all mappers. */
@@ -79,9 +60,7 @@ public final class CallerRunsListMapper implements ListMapper {
   @Override
   public ListMapper sizeForWork(long estimatedMicros) {
     return new CallerRunsListMapper(
-        pool,
-        Math.clamp(estimatedMicros / microsPerThread - 1, 0, poolThreadCount),
-        microsPerThread);
+        pool, Math.clamp(estimatedMicros / MIN_MICROS_PER_THREAD - 1, 0, poolThreadCount));
   }
 
   @Override

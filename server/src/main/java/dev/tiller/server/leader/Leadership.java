@@ -116,7 +116,7 @@ public final class Leadership {
         .environment()
         .getMinPartitionedCost()
         .ifPresent(
-            minCost -> controller.partitionRounds(context.environment().getRoundMapper(), minCost));
+            minCost -> controller.partitionRounds(context.environment().getPartitionMapper(), minCost));
     recordHistory();
     // No decision may see a state below FeatureLevels.MIN_WRITTEN.
     if (FeatureLevels.getLevel(applied) < FeatureLevels.MIN_WRITTEN) {

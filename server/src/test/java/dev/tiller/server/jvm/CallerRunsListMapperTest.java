@@ -1,7 +1,5 @@
 package dev.tiller.server.jvm;
 
-import static dev.tiller.server.jvm.CallerRunsListMapper.APPLY_MICROS_PER_THREAD;
-import static dev.tiller.server.jvm.CallerRunsListMapper.ROUND_MICROS_PER_THREAD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +21,7 @@ class CallerRunsListMapperTest {
     List<Runnable> unstarted = new ArrayList<>();
     var callCount = new AtomicInteger();
     List<Integer> results =
-        new CallerRunsListMapper(unstarted::add, 7, ROUND_MICROS_PER_THREAD)
+        new CallerRunsListMapper(unstarted::add, 7)
             .mapAll(INPUTS, _ -> callCount.getAndIncrement());
     assertThat(results).isEqualTo(INPUTS);
 
@@ -36,8 +34,7 @@ class CallerRunsListMapperTest {
     List<Runnable> unstarted = new ArrayList<>();
     List<Integer> inputs = new ArrayList<>(List.of(1, 2));
     List<Integer> visited = new ArrayList<>();
-    new CallerRunsListMapper(unstarted::add, 7, ROUND_MICROS_PER_THREAD)
-        .forEach(inputs, visited::add);
+    new CallerRunsListMapper(unstarted::add, 7).forEach(inputs, visited::add);
 
     inputs.addAll(INPUTS);
     unstarted.getFirst().run();
@@ -47,22 +44,21 @@ class CallerRunsListMapperTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "599, 0", "600, 1", "1500, 4", "1000000, 7"})
   void threadsAreRequestedInProportionToTheWork(long estimatedMicros, int expectedCount) {
-    assertThat(countRequestedThreads(ROUND_MICROS_PER_THREAD, estimatedMicros))
-        .isEqualTo(expectedCount);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3999, 0", "4000, 1", "16000, 7"})
-  void applyRequestsThreadsOnlyForABacklog(long estimatedMicros, int expectedCount) {
-    assertThat(countRequestedThreads(APPLY_MICROS_PER_THREAD, estimatedMicros))
-        .isEqualTo(expectedCount);
+    var requestCount = new AtomicInteger();
+    Executor pool =
+        task -> {
+          requestCount.incrementAndGet();
+          task.run();
+        };
+    new CallerRunsListMapper(pool, 7).sizeForWork(estimatedMicros).forEach(INPUTS, _ -> {});
+    assertThat(requestCount).hasValue(expectedCount);
   }
 
   @Test
   void allThreadsRunConcurrently() {
     var barrier = new Phaser(8);
     List<Integer> results =
-        new CallerRunsListMapper(Thread.ofPlatform()::start, 7, ROUND_MICROS_PER_THREAD)
+        new CallerRunsListMapper(Thread.ofPlatform()::start, 7)
             .mapAll(INPUTS.subList(0, 8), input -> input + barrier.arriveAndAwaitAdvance());
     assertThat(results).isEqualTo(INPUTS.subList(1, 9));
   }
@@ -71,7 +67,7 @@ class CallerRunsListMapperTest {
   void errorTakesPrecedenceAndIsThrownAfterAllElementsEnd() {
     var callCount = new AtomicInteger();
     assertThatThrownBy(() ->
-            new CallerRunsListMapper(Thread.ofPlatform()::start, 3, ROUND_MICROS_PER_THREAD)
+            new CallerRunsListMapper(Thread.ofPlatform()::start, 3)
                 .forEach(
                     INPUTS,
                     input -> {
@@ -83,18 +79,5 @@ class CallerRunsListMapperTest {
                     }))
         .isInstanceOf(StackOverflowError.class);
     assertThat(callCount).hasValue(INPUTS.size());
-  }
-
-  private static int countRequestedThreads(long microsPerThread, long estimatedMicros) {
-    var requestCount = new AtomicInteger();
-    Executor pool =
-        task -> {
-          requestCount.incrementAndGet();
-          task.run();
-        };
-    new CallerRunsListMapper(pool, 7, microsPerThread)
-        .sizeForWork(estimatedMicros)
-        .forEach(INPUTS, _ -> {});
-    return requestCount.get();
   }
 }
