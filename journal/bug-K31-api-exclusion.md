@@ -18,3 +18,5 @@ A second run also finished, without those, but with a median start of 53 s, and 
 **On an otherwise idle machine.** `wave --with all --weight 20 --scale 0.2 --duration 40` ran six times on eight cores, three times each at `18628c1` and `62c95ec`. One run of each commit had not ended at our limit of 200 s.
 The other four ended with no task that never started, and with 373 to 869 retries for 47,580 responses, so there was no retry loop. Their slowest start took 9 to 24 s.
 One run at `18628c1` had four `healthy_task_stopped`; one at `62c95ec` had 276 failed requests. Neither was explained, and the delays remain open.
+
+**With partitioned rounds** the delays remain on one machine: [the leader's thread gets too little processor time](cpu-for-a-change.md#overload-and-other-work-beside-the-wave).

@@ -55,7 +55,8 @@ On separate servers of 8 vCPUs, one run reached 5,580 changes a second, against 
 
 ## Steps left to try
 
-- Fewer partition threads on a server whose cores are busy, because a barrier waits for each thread that has begun.
+Fewer threads [gained nothing](cpu-for-a-change.md#what-gained-nothing). That page has further steps.
+
 - Send the partition with each report from its gateway, which removes the routing.
 - Create a request's evaluation, and match its early plan, in the partition: a third of the deferred calls.
 - Test a freed worker against the system jobs' standing requests off the leader's thread.

@@ -48,6 +48,8 @@ gain by itself is counted above, not measured.
 
 ## Throughput
 
+This section is of tiny jobs on one thread. [cpu-for-a-change.md](cpu-for-a-change.md) has realistic jobs, by thread and against the floor.
+
 A single-threaded loop of controller and apply on the reference cluster (no I/O, ten changes an entry,
 busy machine, CPU time), for one change of the wave with its reports:
 

@@ -66,7 +66,9 @@ final class LoopRun {
     leader =
         new LoopLeader(
             random.nextLong(),
-            isSerial ? Optional.empty() : Optional.of(CallerRunsListMapper.createForProcessors("partition")));
+            isSerial
+                ? Optional.empty()
+                : Optional.of(CallerRunsListMapper.createForProcessors("partition")));
     planner = new Planner(random.split(), Effort.UNLIMITED);
     earlyPlanner = new Planner(random.split(), Effort.QUICK);
   }

@@ -115,8 +115,8 @@ public final class Leadership {
     context
         .environment()
         .getMinPartitionedCost()
-        .ifPresent(
-            minCost -> controller.partitionRounds(context.environment().getPartitionMapper(), minCost));
+        .ifPresent(minCost ->
+            controller.partitionRounds(context.environment().getPartitionMapper(), minCost));
     recordHistory();
     // No decision may see a state below FeatureLevels.MIN_WRITTEN.
     if (FeatureLevels.getLevel(applied) < FeatureLevels.MIN_WRITTEN) {
