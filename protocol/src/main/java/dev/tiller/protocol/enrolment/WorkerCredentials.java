@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps a valid certificate in a worker's TLS directory. */
-public final class WorkerCredentials implements AutoCloseable {
+public final class WorkerCredentials implements RenewableCredentials, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(WorkerCredentials.class);
 
   private static final String PUBLIC_KEY_FILE = "public-key.pem";
@@ -115,19 +115,18 @@ public final class WorkerCredentials implements AutoCloseable {
     return opened;
   }
 
-  /** Returns the context for the worker's connections. It picks up renewed certificates. */
+  @Override
   public TlsContext getTlsContext() {
     return tlsContext;
   }
 
-  /** Returns {@link Credentials#describeTrust} of the stored files. Thread-safe. */
+  @Override
   public String getStoredTrust() {
     return storedTrust;
   }
 
-  /** Renews the certificate soon, and then runs {@code listener}. It never blocks. */
+  @Override
   public void requestRenewal(Runnable listener) {
-    // A server repeats its request until it is answered.
     var _ = renewalListeners.offer(listener);
   }
 

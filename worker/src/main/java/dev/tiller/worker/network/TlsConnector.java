@@ -1,9 +1,8 @@
 package dev.tiller.worker.network;
 
 import com.google.common.base.Throwables;
-import dev.tiller.protocol.enrolment.WorkerCredentials;
+import dev.tiller.protocol.enrolment.RenewableCredentials;
 import dev.tiller.protocol.tls.Identity;
-import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.Transport;
@@ -21,28 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TlsConnector implements GatewayConnector {
   private final Transport transport;
-  private final TlsContext tls;
+  private final RenewableCredentials credentials;
   private final ExecutorEventLoop loop;
 
-  private final @Nullable WorkerCredentials credentials;
-
-  /** Its certificate is fixed, so it follows no rotation of the CA. */
-  public TlsConnector(Transport transport, TlsContext tls, ExecutorEventLoop loop) {
-    this(transport, tls, null, loop);
-  }
-
-  public TlsConnector(Transport transport, WorkerCredentials credentials, ExecutorEventLoop loop) {
-    this(transport, credentials.getTlsContext(), credentials, loop);
-  }
-
-  private TlsConnector(
-      Transport transport,
-      TlsContext tls,
-      @Nullable WorkerCredentials credentials,
-      ExecutorEventLoop loop) {
-    this.credentials = credentials;
+  public TlsConnector(
+      Transport transport, RenewableCredentials credentials, ExecutorEventLoop loop) {
     this.transport = transport;
-    this.tls = tls;
+    this.credentials = credentials;
     this.loop = loop;
   }
 
@@ -60,7 +44,7 @@ public final class TlsConnector implements GatewayConnector {
       this.listener = listener;
       attempt =
           transport.openConnection(
-              address.host(), address.port(), tls, Limits.WORKER, this::acceptConnection);
+              address.host(), address.port(), credentials.getTlsContext(), Limits.WORKER, this::acceptConnection);
       var _ =
           attempt.whenComplete((_, error) -> {
             if (error != null) {
@@ -84,7 +68,7 @@ public final class TlsConnector implements GatewayConnector {
       var connection = established;
       if (connection != null) {
         connection.sendMessage(
-            credentials != null && message.hasRegistration()
+            message.hasRegistration()
                 ? message.toBuilder().setTrust(credentials.getStoredTrust()).build()
                 : message);
       }
@@ -102,7 +86,7 @@ public final class TlsConnector implements GatewayConnector {
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
       GatewayMessage message = GatewayMessage.parseFrom(frame);
-      if (credentials == null || !message.hasRenewCertificate()) {
+      if (!message.hasRenewCertificate()) {
         loop.dispatchAction(() -> listener.onMessage(message));
         return;
       }

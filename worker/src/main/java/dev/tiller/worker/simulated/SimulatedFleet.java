@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.InetAddresses;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.protocol.enrolment.CertificateClient;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Identity;
-import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -114,19 +115,24 @@ public final class SimulatedFleet implements AutoCloseable {
   }
 
   private SimulatedWorker addWorker(WorkerInfo info) {
-    var worker =
-        new SimulatedWorker(
-            info,
-            options,
-            new TlsContext(options.credentialsByName().apply(info.getName())),
-            transports.get(nextTransportIndex.getAndIncrement() % transports.size()),
-            cutOffNames);
+    Transport transport = transports.get(nextTransportIndex.getAndIncrement() % transports.size());
+    var credentials =
+        new SimulatedCredentials(
+            options.credentialsByName().apply(info.getName()),
+            new CertificateClient(transport, this::listSeedAddresses));
+    var worker = new SimulatedWorker(info, options, credentials, transport, cutOffNames);
     checkArgument(
         workersByName.putIfAbsent(info.getName(), worker) == null,
         "duplicate worker name %s",
         info.getName());
     worker.restartWorker();
     return worker;
+  }
+
+  private List<InetSocketAddress> listSeedAddresses() {
+    return options.seeds().stream()
+        .map(seed -> InetSocketAddress.createUnresolved(seed.host(), seed.port()))
+        .toList();
   }
 
   private boolean isCutOff(Identity identity) {

@@ -1,7 +1,6 @@
 package dev.tiller.worker.simulated;
 
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.worker.agent.Agent;
 import dev.tiller.worker.agent.AgentConfig;
@@ -27,7 +26,7 @@ public final class SimulatedWorker {
 
   private final WorkerInfo info;
   private final SimulatedFleet.Options options;
-  private final TlsContext tls;
+  private final SimulatedCredentials credentials;
   private final Transport transport;
   private final Set<String> cutOffNames;
   private final EventExecutor executor;
@@ -39,12 +38,12 @@ public final class SimulatedWorker {
   SimulatedWorker(
       WorkerInfo info,
       SimulatedFleet.Options options,
-      TlsContext tls,
+      SimulatedCredentials credentials,
       Transport transport,
       Set<String> cutOffNames) {
     this.info = info;
     this.options = options;
-    this.tls = tls;
+    this.credentials = credentials;
     this.transport = transport;
     this.cutOffNames = cutOffNames;
     this.executor = (EventExecutor) transport.selectEventLoop();
@@ -134,7 +133,7 @@ public final class SimulatedWorker {
               machine.config(),
               agentLoop,
               new SplittableRandom(),
-              new TlsConnector(transport, tls, agentLoop),
+              new TlsConnector(transport, credentials, agentLoop),
               machine.supervisor(),
               VolumeStore.NONE,
               LogReader.EMPTY,
