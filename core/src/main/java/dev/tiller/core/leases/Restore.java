@@ -5,6 +5,7 @@ import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
@@ -88,6 +89,14 @@ public final class Restore {
         .state()
         .getSecrets()
         .forEach(secret -> transaction.addDeletedSecretNames(secret.getName()));
+    return applyTransaction(backup, transaction);
+  }
+
+  public static Snapshot replaceSecrets(Snapshot backup, List<Secret> secrets) {
+    return applyTransaction(backup, Transaction.newBuilder().addAllPutSecrets(secrets));
+  }
+
+  private static Snapshot applyTransaction(Snapshot backup, Transaction.Builder transaction) {
     return new Snapshot(
         TransactionApplier.applyTransaction(
             backup.state(), transaction.build(), backup.state().getSequence()),

@@ -1,6 +1,5 @@
 package dev.tiller.server.admin;
 
-import com.google.common.collect.Iterables;
 import dev.tiller.client.TokenSecrets;
 import dev.tiller.core.leases.Restore;
 import dev.tiller.core.model.ClusterInfo;
@@ -68,7 +67,8 @@ public final class ClusterInitializer {
    * backupFile}. It has new tokens and a new CA, so no server or worker of the old cluster can
    * connect to it. Its {@code max_lease} admits every job of the backup.
    *
-   * @param keyFile the old cluster's secrets key; may be null if the backup has no secret
+   * @param keyFile the old cluster's secrets key, which the new one keeps; may be null if the
+   *     backup has no secret
    * @param dropSecrets leaves out the backup's secrets, for when their key is lost
    */
   public static ClusterFiles restoreCluster(
@@ -78,18 +78,13 @@ public final class ClusterInitializer {
       @Nullable Path keyFile,
       boolean dropSecrets)
       throws IOException {
-    Snapshot backup =
-        dropSecrets ? Restore.dropSecrets(readBackup(backupFile)) : readBackup(backupFile);
+    Snapshot stored = readBackup(backupFile);
     SecretsKey key = keyFile == null ? SecretsKey.generateKey() : SecretsKey.readFrom(keyFile);
-    if (Iterables.any(backup.state().getSecrets(), secret -> secret.getKeyId() != key.getId())) {
-      throw new IOException(
-          ("the backup holds %d secrets, and %s; pass the old cluster's %s with"
-                  + " --secrets-key, or --drop-secrets if it is lost")
-              .formatted(
-                  backup.state().getSecrets().size(),
-                  keyFile == null ? "not their key" : keyFile + " is not their key",
-                  SecretsKey.FILE_NAME));
-    }
+    Snapshot backup =
+        dropSecrets
+            ? Restore.dropSecrets(stored)
+            : Restore.replaceSecrets(
+                stored, BackupSecrets.reencryptSecrets(stored.state(), key, keyFile));
     int maxLeaseMillis =
         Math.max(Leases.DEFAULT_MAX_LEASE_MILLIS, Restore.findLongestLeaseMillis(backup.state()));
     return writeCluster(
