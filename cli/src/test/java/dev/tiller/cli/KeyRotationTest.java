@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import dev.tiller.protocol.transport.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +90,50 @@ class KeyRotationTest {
     startProcess("worker-2", worker);
     waitUntil(() -> rotateKey("rotate-ca", "--finish").exitCode() == 0);
     assertThat(runJob("after")).hasSize(2);
+  }
+
+  @Test
+  void finishThatIsKilledWhileItWaitsForWorkersCanBeRepeated() throws Exception {
+    cli.runSuccessfully("cluster", "rotate-ca", "--cluster-dir", clusterDirectory);
+    String oldJoinToken = Files.readString(clusterDirectory.resolve("join-token"));
+    // A worker that cannot store its CAs makes the last wait take 20 s.
+    Path knownCasFile = cluster.dataDirectory.resolve("workers/worker-2/tls/known-cas.pem");
+    Files.delete(knownCasFile);
+    Files.createDirectory(knownCasFile);
+    Process command =
+        cli.startCommand("cluster", "rotate-ca", "--cluster-dir", clusterDirectory, "--finish")
+            .process();
+    waitUntil(() -> !Files.readString(clusterDirectory.resolve("join-token")).equals(oldJoinToken));
+    assertThat(command.waitFor(Duration.ofSeconds(1))).as("has exited").isFalse();
+    command.destroyForcibly().waitFor();
+    Files.delete(knownCasFile);
+
+    Cli.Result repetition = rotateKey("rotate-ca", "--finish");
+
+    assertThat(repetition.stderr()).contains("only the new CA").doesNotContain("workers are");
+    assertThat(repetition.exitCode()).isZero();
+  }
+
+  @Test
+  void rotationThatCannotBeginLeavesTheDirectoryUnchanged() throws Exception {
+    Path otherDirectory = directory.resolve("other");
+    cli.runSuccessfully("cluster", "init", "--dir", otherDirectory, "127.0.0.1");
+    String otherCa = Files.readString(otherDirectory.resolve("ca.pem"));
+    List<String> commands = List.of("rotate-ca", "rotate-secrets-key");
+    for (String command : commands) {
+      assertThat(cli.runCommand("cluster", command, "--cluster-dir", otherDirectory).stderr())
+          .contains("server 1 does not trust the CA in " + otherDirectory);
+    }
+    assertThat(otherDirectory.resolve("ca.pem")).hasContent(otherCa);
+
+    killProcess("server-2");
+    for (String command : commands) {
+      assertThat(rotateKey(command, "--request-timeout=3s").stderr()).contains("server 2: ");
+    }
+
+    // It refuses during a rotation.
+    cli.runSuccessfully(
+        "cluster", "init-server", "--cluster-dir", clusterDirectory, "--id=4", "127.0.0.1:7990");
   }
 
   @Test

@@ -57,8 +57,10 @@ final class CaRotation {
     if (!Authorities.isRotating(directory)) {
       if (finishes) {
         throw new CommandException(
-            "no rotation has begun in %s; run the command without --finish".formatted(directory));
+            "no rotation has begun in %s, or the last one has finished; to begin one, omit --finish"
+                .formatted(directory));
       }
+      ServerClients.checkServers(options, files);
       authorities =
           authorities.writeStage(
               directory, CertificateAuthority.generateAuthority(), CaStage.TRUST);
@@ -84,11 +86,12 @@ final class CaRotation {
       advanceServers(servers, authorities.next(), CaStage.PRESENT);
       advanceServers(servers, authorities.next(), CaStage.FINISH);
       replaceJoinToken(files, authorities.next());
-      authorities
-          .writeStage(directory, authorities.next(), CaStage.FINISH)
-          .replaceCurrentFiles(directory);
       awaitWorkers(servers, "still trust the old CA");
     }
+    // This is last, because the command cannot be repeated afterwards.
+    authorities
+        .writeStage(directory, authorities.next(), CaStage.FINISH)
+        .replaceCurrentFiles(directory);
     Output.printProgress(
         "The servers have only the new CA. Give %s to every HTTPS client again, and create new join tokens."
             .formatted(files.getCaCertificateFile()));

@@ -26,8 +26,7 @@ final class SecretsKeyRotation {
 
   void rotateKey(ClientOptions options) throws IOException {
     var files = new ClusterFiles(directory);
-    // It fails for a directory that is no cluster's, before anything is written there.
-    var _ = files.readCertificateAuthority();
+    ServerClients.checkServers(options, files);
     Path nextFile = files.getNextSecretsKeyFile();
     if (!Files.exists(nextFile)) {
       SecretsKey.generateKey().writeTo(nextFile);
@@ -56,7 +55,7 @@ final class SecretsKeyRotation {
       String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replaceAll("[-:]", "");
       Path oldFile = directory.resolve(SecretsKey.FILE_NAME + ".until-" + time);
       SecretsKey.readFrom(keyFile).writeTo(oldFile);
-      Output.printProgress("Earlier backups need " + oldFile);
+      Output.printProgress("Keep %s, which a restore of an earlier backup reads.".formatted(oldFile));
     }
     key.writeTo(keyFile);
     Files.delete(nextFile);

@@ -5,14 +5,20 @@ import dev.tiller.cli.support.CommandException;
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ClientConfig;
+import dev.tiller.client.RotationApi;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.model.CurrentWorkers;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.admin.ClusterFiles;
+import dev.tiller.server.config.Authorities;
+import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +41,27 @@ final class ServerClients implements AutoCloseable {
       clientsById.put(
           server.id(),
           createClient(config, List.of(URI.create(ServerAddresses.formatHttpUrl(member))), files));
+    }
+  }
+
+  /**
+   * Fails unless every server accepts the token and belongs to the cluster of {@code files}, which
+   * plain HTTP does not verify. It precedes a rotation's first file, which blocks {@code
+   * init-server}.
+   */
+  static void checkServers(ClientOptions options, ClusterFiles files) throws IOException {
+    List<String> caNames = Authorities.readFrom(files.directory()).listTrustedNames();
+    try (var servers = new ServerClients(options, files)) {
+      List<CurrentWorkers> responses = servers.executeOnEach(_ -> RotationApi.listCurrentWorkers());
+      Iterator<Integer> ids = servers.clientsById.keySet().iterator();
+      for (CurrentWorkers response : responses) {
+        int id = ids.next();
+        if (Collections.disjoint(caNames, response.caNames())) {
+          throw new CommandException(
+              "server %d does not trust the CA in %s; that is another cluster's directory, or an outdated copy"
+                  .formatted(id, files.directory()));
+        }
+      }
     }
   }
 

@@ -81,6 +81,10 @@ public record Authorities(CertificateAuthority current, CertificateAuthority nex
     return Stream.of(current, next).map(CertificateAuthority::getCertificate).distinct().toList();
   }
 
+  public List<String> listTrustedNames() {
+    return listTrusted().stream().map(ca -> ca.getSubjectX500Principal().getName()).toList();
+  }
+
   public CertificateAuthority getServerIssuer() {
     return hasReached(CaStage.PRESENT) ? next : current;
   }
