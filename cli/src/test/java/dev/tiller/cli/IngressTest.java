@@ -162,6 +162,34 @@ class IngressTest {
     waitForResponse(traefik, "maps.example.com", "/", "404 404 page not found");
   }
 
+  @Test
+  void fallbackGetsNoRequestForTheHostOfARuleThatAlsoMatchesOtherHosts() throws Exception {
+    // A job without tasks answers 503, and this one 403.
+    submitTags(
+        "maps",
+        "mixed",
+        List.of(
+            "traefik.http.routers.r.rule=Host(`mixed.example.com`) || PathPrefix(`/tiles`)",
+            "traefik.http.routers.r.middlewares=deny",
+            "traefik.http.middlewares.deny.ipallowlist.sourcerange=192.0.2.1"));
+    submitTags(
+        "billing",
+        "api",
+        List.of(
+            "traefik.http.routers.r.rule=PathPrefix(`/api`)",
+            "traefik.http.routers.r.priority=999999999"));
+    try {
+      waitForResponse(traefik, "other.example.com", "/api", "503 no available server");
+
+      assertThat(sendRequest(traefik, "GET", "mixed.example.com", "/api")).startsWith("403");
+      assertThat(sendRequest(traefik, "GET", "other.example.com", "/tiles")).startsWith("403");
+      assertThat(sendRequest(traefik, "GET", "other.example.com", "/")).startsWith("404");
+    } finally {
+      cli.runSuccessfully("job", "stop", "--purge", "--namespace=maps", "mixed");
+      cli.runSuccessfully("job", "stop", "--purge", "--namespace=billing", "api");
+    }
+  }
+
   /** One option that Traefik cannot decode would freeze the routes of every team. */
   @Test
   void traefikDecodesEverySupportedOption() throws Exception {
@@ -217,11 +245,15 @@ class IngressTest {
   }
 
   private static void submitTags(String name, List<String> tags) throws Exception {
+    submitTags("billing", name, tags);
+  }
+
+  private static void submitTags(String team, String name, List<String> tags) throws Exception {
     List<String> allTags = new ArrayList<>(tags);
     allTags.add("traefik.enable=true");
     Cli.Result result =
         runJob(
-            "billing",
+            team,
             "{name: %s, count: 0, command: [run], resources: {ports: [http]}, export: {to: [ops]}, tags: %s}"
                 .formatted(name, ApiJson.MAPPER.writeValueAsString(allTags)));
     assertThat(result.exitCode()).as(result.toString()).isZero();

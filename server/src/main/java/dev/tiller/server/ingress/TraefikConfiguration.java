@@ -5,6 +5,7 @@ import dev.tiller.client.json.ApiJson;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ public final class TraefikConfiguration {
    */
   public void addJob(
       String id, TraefikTags tags, Function<@Nullable String, List<String>> listServers) {
-    tags.routers.forEach((name, router) -> addElement("routers", id, name, rankRouter(id, router)));
+    tags.routers.forEach((name, router) -> addRouter(id, name, router));
     tags.middlewares.forEach((name, options) -> addElement("middlewares", id, name, options));
     tags.services.forEach((name, service) -> {
       Map<String, Object> options = new TreeMap<>(service);
@@ -51,16 +52,27 @@ public final class TraefikConfiguration {
     return ApiJson.MAPPER.writeValueAsBytes(root);
   }
 
-  private static Map<String, Object> rankRouter(String id, Map<String, Object> router) {
+  /** A rule that matches both literal hosts and others becomes two routers, one of each rank. */
+  private void addRouter(String id, String name, Map<String, Object> router) {
     Map<String, Object> options = new TreeMap<>(router);
-    String rule = TraefikTags.getRule(router);
     options.put("service", qualifyName(id, TraefikTags.normalizeName(router.get("service"))));
-    if (TraefikRule.listRoutes(rule).stream().anyMatch(Route::hasAnyHost)) {
-      int priority = (Integer) router.getOrDefault("priority", 0);
-      options.put(
-          "priority", (priority == 0 ? rule.length() : priority) - FALLBACK_PRIORITY_OFFSET);
+    String rule = TraefikTags.getRule(router);
+    Set<Route> routes = TraefikRule.listRoutes(rule);
+    List<String> hostRoutes =
+        routes.stream().filter(route -> !route.hasAnyHost()).map(Route::toString).toList();
+    if (hostRoutes.size() == routes.size()) {
+      addElement("routers", id, name, options);
+      return;
     }
-    return options;
+    int taggedPriority = (Integer) router.getOrDefault("priority", 0);
+    int priority = taggedPriority == 0 ? rule.length() : taggedPriority;
+    options.put("priority", priority - FALLBACK_PRIORITY_OFFSET);
+    addElement("routers", id, name, options);
+    if (!hostRoutes.isEmpty()) {
+      options.put("priority", priority);
+      options.put("rule", "(%s) && (%s)".formatted(rule, TraefikRule.formatRule(hostRoutes)));
+      addElement("routers", id, name + ":hosts", options);
+    }
   }
 
   /** {@code options} is sorted, so a section precedes its options. */
