@@ -94,6 +94,7 @@ class ApiSecurityTest {
           continue;
         }
         if (target.equals("/v1/token") && method.equals("DELETE")) {
+          assertThat(getStatus(1, "unknown", method, target)).isEqualTo(401);
           assertThat(getStatus(1, join, method, target)).isEqualTo(403);
           assertThat(getStatus(1, read, method, target)).as("no login's token").isEqualTo(409);
           continue;

@@ -163,6 +163,44 @@ class LoginApiTest {
   }
 
   @Test
+  void deletedNamespaceLeavesTheRules() throws Exception {
+    api.sendRequest("PUT", "/v1/namespaces/retired", "{}");
+    api.sendRequest(
+        "PUT",
+        "/v1/providers/teams",
+        """
+        {"issuer": "%s", "audience": "production", "rules": [
+          {"claims": {"groups": "one"}, "role": "deploy", "namespaces": ["retired"]},
+          {"claims": {"groups": "two"}, "role": "deploy", "namespaces": ["a", "retired"]}]}
+        """
+            .formatted(issuer));
+    assertThat(exchangeJwt("teams", signJwt(createClaims("one"))).token().namespaces())
+        .containsExactly("retired");
+
+    api.cluster.execute(Api.deleteNamespace("retired"));
+
+    assertThatThrownBy(() -> exchangeJwt("teams", signJwt(createClaims("one"))))
+        .hasMessageContaining("no rule");
+    assertThat(exchangeJwt("teams", signJwt(createClaims("two"))).token().namespaces())
+        .containsExactly("a");
+    api.cluster.execute(LoginApi.deleteProvider("teams"));
+  }
+
+  @Test
+  void clientSecretIsDeletedOnlyByForce() {
+    api.cluster.execute(Api.putSecret("oidc", "value"));
+    String provider =
+        "{\"issuer\": \"%s\", \"client_id\": \"tiller\", \"client_secret\": \"default/oidc\"}";
+    api.sendRequest("PUT", "/v1/providers/confidential", provider.formatted(issuer));
+
+    assertThatThrownBy(() -> api.cluster.execute(Api.deleteSecret("oidc")))
+        .hasMessageContaining("provider=confidential uses secret=oidc");
+    assertThat(api.sendRequest("DELETE", "/v1/secrets/oidc?force=true", null).statusCode())
+        .isEqualTo(200);
+    api.cluster.execute(LoginApi.deleteProvider("confidential"));
+  }
+
+  @Test
   void eachInvalidJwtIsRefusedWithItsCause() throws Exception {
     assertThatThrownBy(() -> logIn(createClaims("other"))).hasMessageContaining("no rule");
     assertThatThrownBy(() ->

@@ -59,6 +59,20 @@ public final class IdentityProviders {
     return Results.APPLIED;
   }
 
+  /** Otherwise the old team's logins would get a later namespace of that name. */
+  static void removeNamespace(IdentityProvider.Builder provider, String namespace) {
+    List<IdentityProvider.Rule> rules = provider.build().getRulesList();
+    provider.clearRules();
+    for (IdentityProvider.Rule rule : rules) {
+      List<String> remaining = new ArrayList<>(rule.getGrant().getNamespacesList());
+      if (!remaining.remove(namespace) || !remaining.isEmpty()) {
+        provider.addRules(
+            rule.toBuilder()
+                .setGrant(rule.getGrant().toBuilder().clearNamespaces().addAllNamespaces(remaining)));
+      }
+    }
+  }
+
   private static List<IdentityProvider> listOthers(ClusterState state, String name) {
     List<IdentityProvider> providers =
         new ArrayList<>(state.getClusterInfo().getIdentityProvidersList());

@@ -98,13 +98,17 @@ public final class TokenCommands {
     return Results.createError(Code.NOT_FOUND, "token=%s does not exist", command.getName());
   }
 
-  /** Removes {@code namespace} from the list of every token, and revokes those left without one. */
+  /**
+   * Removes {@code namespace} from the list of every token and every rule of a provider, and
+   * deletes those left without one.
+   */
   static Transaction.Builder removeNamespace(ClusterState state, String namespace) {
     long generation = state.getClusterInfo().getTokenGeneration() + 1;
-    ClusterInfo info =
+    ClusterInfo.Builder info =
         NamespaceRemovals.addRemoval(state.getClusterInfo(), namespace, generation)
-            .setTokenGeneration(generation)
-            .build();
+            .setTokenGeneration(generation);
+    info.getIdentityProvidersBuilderList()
+        .forEach(provider -> IdentityProviders.removeNamespace(provider, namespace));
     return Transaction.newBuilder().setClusterInfo(info);
   }
 

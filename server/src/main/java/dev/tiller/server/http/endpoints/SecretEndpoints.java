@@ -131,16 +131,27 @@ public final class SecretEndpoints {
     return exchange
         .getSubmitter()
         .awaitPredecessor()
-        .thenCompose(_ -> exchange.prepareWrite(state -> findUser(state, name)))
-        .thenCompose(user ->
-            user.isEmpty()
+        .thenCompose(_ -> exchange.prepareWrite(state -> describeUse(state, name)))
+        .thenCompose(use ->
+            use.isEmpty()
                 ? Results.submitAndAcknowledge(exchange, command)
                 : Results.acknowledgeRepeat(
-                    exchange,
-                    new ProblemException(
-                        409,
-                        "job=%s uses secret=%s, and could start no task without it; stop the job, or force the deletion"
-                            .formatted(user.get().name(), name))));
+                    exchange, new ProblemException(409, use.get())));
+  }
+
+  private static Optional<String> describeUse(ClusterState state, String name) {
+    return findUser(state, name)
+        .map(job ->
+            "job=%s uses secret=%s, and could start no task without it; stop the job, or force the deletion"
+                .formatted(job.name(), name))
+        .or(() ->
+            state.getClusterInfo().getIdentityProvidersList().stream()
+                .filter(provider -> provider.getClientSecretName().equals(name))
+                .filter(_ -> state.getSecrets().findSecret(name) != null)
+                .findAny()
+                .map(provider ->
+                    "provider=%s uses secret=%s, and could log nobody in without it; change the provider, or force the deletion"
+                        .formatted(provider.getName(), name)));
   }
 
   private static Optional<JobState> findUser(ClusterState state, String secretName) {
