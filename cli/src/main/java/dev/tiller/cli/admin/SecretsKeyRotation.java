@@ -55,7 +55,8 @@ final class SecretsKeyRotation {
       String time = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replaceAll("[-:]", "");
       Path oldFile = directory.resolve(SecretsKey.FILE_NAME + ".until-" + time);
       SecretsKey.readFrom(keyFile).writeTo(oldFile);
-      Output.printProgress("Keep %s, which a restore of an earlier backup reads.".formatted(oldFile));
+      Output.printProgress(
+          "Keep %s, which a restore of an earlier backup reads.".formatted(oldFile));
     }
     key.writeTo(keyFile);
     Files.delete(nextFile);

@@ -44,7 +44,11 @@ public final class TlsConnector implements GatewayConnector {
       this.listener = listener;
       attempt =
           transport.openConnection(
-              address.host(), address.port(), credentials.getTlsContext(), Limits.WORKER, this::acceptConnection);
+              address.host(),
+              address.port(),
+              credentials.getTlsContext(),
+              Limits.WORKER,
+              this::acceptConnection);
       var _ =
           attempt.whenComplete((_, error) -> {
             if (error != null) {

@@ -68,7 +68,8 @@ public final class IdentityProviders {
       if (!remaining.remove(namespace) || !remaining.isEmpty()) {
         provider.addRules(
             rule.toBuilder()
-                .setGrant(rule.getGrant().toBuilder().clearNamespaces().addAllNamespaces(remaining)));
+                .setGrant(
+                    rule.getGrant().toBuilder().clearNamespaces().addAllNamespaces(remaining)));
       }
     }
   }

@@ -72,7 +72,11 @@ public record RotationEndpoints(
                 "List this server's workers that have its CAs")
             .buildJson(
                 CurrentWorkers.class,
-                exchange -> exchange.scanState(_ -> new CurrentWorkers(listCurrentWorkers.get(), credentials.getAuthorities().listTrustedNames()))),
+                exchange ->
+                    exchange.scanState(_ ->
+                        new CurrentWorkers(
+                            listCurrentWorkers.get(),
+                            credentials.getAuthorities().listTrustedNames()))),
         Route.defineRoute(
                 "PUT",
                 "/v1/cluster/secrets-key",

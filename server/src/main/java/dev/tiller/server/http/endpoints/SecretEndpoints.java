@@ -135,8 +135,7 @@ public final class SecretEndpoints {
         .thenCompose(use ->
             use.isEmpty()
                 ? Results.submitAndAcknowledge(exchange, command)
-                : Results.acknowledgeRepeat(
-                    exchange, new ProblemException(409, use.get())));
+                : Results.acknowledgeRepeat(exchange, new ProblemException(409, use.get())));
   }
 
   private static Optional<String> describeUse(ClusterState state, String name) {
