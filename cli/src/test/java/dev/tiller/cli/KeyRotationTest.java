@@ -133,7 +133,7 @@ class KeyRotationTest {
 
     // It refuses during a rotation.
     cli.runSuccessfully(
-        "cluster", "init-server", "--cluster-dir", clusterDirectory, "--id=4", "127.0.0.1:7990");
+        "cluster", "init-server", "--cluster-dir", clusterDirectory, "--id=4", "127.0.0.1:4000");
   }
 
   @Test

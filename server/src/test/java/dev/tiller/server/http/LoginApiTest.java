@@ -190,8 +190,9 @@ class LoginApiTest {
   void clientSecretIsDeletedOnlyByForce() {
     api.cluster.execute(Api.putSecret("oidc", "value"));
     String provider =
-        "{\"issuer\": \"%s\", \"client_id\": \"tiller\", \"client_secret\": \"default/oidc\"}";
-    api.sendRequest("PUT", "/v1/providers/confidential", provider.formatted(issuer));
+        "{\"issuer\": \"%s\", \"client_id\": \"tiller\", \"client_secret\": \"default/oidc\"}"
+            .formatted(issuer);
+    api.sendRequest("PUT", "/v1/providers/confidential", provider);
 
     assertThatThrownBy(() -> api.cluster.execute(Api.deleteSecret("oidc")))
         .hasMessageContaining("provider=confidential uses secret=oidc");
