@@ -69,7 +69,7 @@ Only another representation of the state would change this, and it would save at
 | 8, one for each 1 ms of work | 11.7 | 11.6 | 6.2 |
 | 4; 8, and the caller spins for 0.5 ms at the barrier | 11.2; 11.2 | 11.6; 12.3 | 5.4; 5.4 |
 
-On contended cores threads gain only a sixth, but fewer never did better. The wrong guess was that the helpers' wait for a processor delays the round: the caller takes every partition that has not begun.
+On contended cores threads gain only a sixth, but fewer never did better. The wrong guess was that the partition threads' wait for a processor delays the round: the caller takes every partition that has not begun.
 Spinning gains about as much as the error, and would count as both idle and running in `ThreadSlowdown`, so it was left out. Small rounds were already serial.
 
 **Fewer threads for apply** (`8cff7002`, removed). Every full entry of a saturated leader is applied on up to eight threads, although followers do not limit the rate. One thread for each 2 ms of work, instead of 0.3 ms,
