@@ -43,7 +43,7 @@ A leader of 0.3.0 can leave a stale value. That is ignored while the slot has an
 **No canary is selected among empty slots any more.** Such a slot is a vacancy of both revisions while canaries are missing, and gets the one that finds a worker first.
 The placer has one `WaitingJob` for each request. They share the job's rank and holds, so neither preempts for victims that the other already awaits. The first gives the blocked reason.
 
-**The phase and the two revisions got no new fields**, although the design lists them. `status` and `promoted` are the phase, and the current and the stable or fallback version are the revisions. Servers of 0.3.0 read those, so a copy would be a second source of truth.
+**The phase and the two revisions got no new fields**, although the first design had them. `status` and `promoted` are the phase, and the current and the stable or fallback version are the revisions. Servers of 0.3.0 read those, so a copy would be a second source of truth.
 The defect was that the status could be false. It is now `AWAITING_PROMOTION` only while the canaries are healthy, and otherwise `RUNNING` with a deadline. No flag depends on it, which had made N565's first fix loop.
 The cost: a canary that stays unhealthy or without capacity for `progress_deadline` now fails its rollout, days after it was healthy.
 

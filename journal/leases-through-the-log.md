@@ -24,7 +24,7 @@ disk writes over five servers. That is all that the servers do when idle; the re
 
 ## Attestations name a sequence, not a worker
 
-The design asked each server to attest each expired worker. That is a message per worker and server
+In the first design, each server was to attest each expired worker. That is a message per worker and server
 when a rack fails, and a stale attestation needs its own expiry rule. Instead a server attests
 "I had applied sequence S at least D ms ago", for the few values of D that the leader asks for. It
 rides on the 40 ms status message, serves every worker whose last renewal is at or before S, and never

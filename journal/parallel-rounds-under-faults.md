@@ -1,6 +1,6 @@
 # Parallel rounds under faults
 
-An independent test, on real processes, of what landed together: partitioned rounds, parallel apply, the sharded gateway, the new failure detector,
+An independent test, on real processes, of what was merged together: partitioned rounds, parallel apply, the sharded gateway, the new failure detector,
 promises, the start lease and explicit rollouts. Each figure is from one run. "Shared machine" means 32 cores at a load average of 80 to 230, so its latencies mean nothing.
 
 ## Finds

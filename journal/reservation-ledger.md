@@ -19,7 +19,7 @@ Its amount was guessed in two places, from the holder's current spec in the plan
 | `BlockingTasks` | Already removed by [explicit rollouts](explicit-rollouts.md) |
 | `SlotReservations` | Left in `core.jobs`. It chooses among the slots of one job, which share a rank |
 
-So the ledger has one rule and one entry point, but still three representations. That is less than the design asked for.
+So the ledger has one rule and one entry point, but still three representations. The goal had been one.
 
 ## Options
 
