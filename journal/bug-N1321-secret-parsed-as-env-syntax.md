@@ -6,10 +6,9 @@
 |---|---|
 | `pa #ss` | The task got `pa` |
 | `l1`, a newline, `EVIL=1` | The task got `l1`, and a further variable |
-| `p\tq`, between double quotes | The task got a tab |
 | One with the enclosing quote | The task failed to start |
 
-The manual advised `secrets` for such values, but whoever rotates a password does not read the job file, and three of the four results are silent.
+The manual advised `secrets` for such values, but whoever rotates a password does not read the job file, and two of the three results are silent.
 
 **Cause.** The server inserted the secret, and the worker then parsed the text, with no way to tell the two apart.
 

@@ -229,8 +229,11 @@ public record JobPreview(
         List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(proposed, job);
         endedCount += ends.size();
         for (TaskEnd end : ends) {
-          preemptedCount +=
-              end.getReason() == StopReason.PREEMPTED && !wasStopping(initialState, end) ? 1 : 0;
+          // A gang stops whole if one of its tasks is preempted.
+          boolean isPreempted =
+              end.getReason() == StopReason.PREEMPTED
+                  || (end.getReason() == StopReason.PEER_STOPPED && !name.equals(jobName));
+          preemptedCount += isPreempted && !wasStopping(initialState, end) ? 1 : 0;
         }
       }
       if (endedCount == 0) {

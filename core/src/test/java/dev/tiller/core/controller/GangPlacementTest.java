@@ -272,6 +272,29 @@ class GangPlacementTest {
     assertThat(List.of(preview.createdCount(), preview.preemptedCount())).containsExactly(40, 35);
   }
 
+  /** N1323. */
+  @Test
+  void previewCountsAllTasksOfAPreemptedGang() {
+    fleet.addWorkers(5, 1000, "dc1");
+    fleet.runJob(createGang("gang", 5, 1000).setPriority(10));
+
+    JobPreview preview =
+        JobPreview.previewJob(fixture.getState(), createSpec("high", 1, 1000).build(), 0);
+
+    assertThat(List.of(preview.createdCount(), preview.preemptedCount())).containsExactly(1, 5);
+  }
+
+  @Test
+  void previewCountsNoTaskOfTheUpdatedGangAsPreempted() {
+    fleet.addWorkers(5, 1000, "dc1");
+    fleet.runJob(createGang("gang", 5, 1000));
+
+    JobPreview preview =
+        JobPreview.previewJob(fixture.getState(), createGang("gang", 3, 1000).build(), 0);
+
+    assertThat(preview.preemptedCount()).isZero();
+  }
+
   @Test
   void previewOfAGangThatDoesNotFitHasNoTaskAndTheReason() {
     fleet.addWorkers(3, 1000, "dc1");
