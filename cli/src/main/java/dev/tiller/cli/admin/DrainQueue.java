@@ -94,9 +94,11 @@ final class DrainQueue {
       WorkerDetail worker = client.execute(Api.getWorker(name));
       if (worker.summary().drain() == DrainState.NONE) {
         throw createCancellation(name);
+      } else if (worker.summary().drain() == DrainState.DRAINED) {
+        return true;
       }
       reportTasks(worker, reportedTasks);
-      return worker.summary().drain() == DrainState.DRAINED;
+      return false;
     });
   }
 
