@@ -67,12 +67,18 @@ No lease is deferred for a task that could not move: beside a predecessor that h
 |---|---|---|---|---|
 | Scale 0.1, three runs on a loaded machine | 1,281; 1,348; 854 | 1,402; 1,189; 1,051 | 22,590; 22,484; 22,095 | 0 |
 | Full size, servers without their ahead-of-time cache | 2,849 | 2,306 | 29,580 | 0 |
+| **Full size, with the cache** | 26,540 (p99 729) | 902 | 27,961 | 0 |
+
+The last run misses two targets. Its slowest earlier change waited for a lease, as one in the remaining window would; it was not traced. Replacing 82,000 tasks took 3 s too long.
+
+*Always* against the chosen rule, in one full-size run each of the mixed wave with two kills: a p50 of 21 ms against 10, a p99 of 178 against 141, a maximum of 384 against 420, and 2.21 CPU-seconds for 1,000 placements against 2.14.
+It would also cover a site without the leader, but doubles the median of every day. It differs from the chosen rule only by the first condition of `DeferredLeases.chooseSequence`.
 
 With the leader killed twice in each full-size run, also without the cache, the slowest start took 948, 1,020 and 1,074 ms with the first rule, and 717 ms in one run without any deferral. That led to the test of the datacenter.
 
 ### N1002: later changes take over a second
 
-At full size, eight of the ten slowest were submitted 0.1 s into the "later" period, behind the new leader's [backlog](killed-leader.md#with-mixed-jobs). The other two, and all of them at scale 0.1, fell into the replacement of the lost tasks.
+At full size without the cache, eight of the ten slowest were submitted 0.1 s into the "later" period, behind the new leader's [backlog](killed-leader.md#with-mixed-jobs). The other two, and all of them at scale 0.1, fell into the replacement of the lost tasks.
 
 **A wrong guess.** A job whose stops are deferred behind changes of workers returns as bulk work, after all replacements of a higher priority. Rebuilding a small job's table instead changed nothing in the simulator, and little on real processes (1,189 ms).
 A log of every step that waited for over 100 ms then showed none during the replacements, and no deferral. So at that scale the wait is behind the leader: in the gateways, or in the one thread that simulates all workers.

@@ -54,3 +54,18 @@ A slow leader (N1012) ends in the same backlog: detection took 222 ms, the elect
 A former leader also invited its clients back at once, a second before it left service as slow. It now waits 2 s (`LeaderOffload`); that run already had this change, so it is not the cause of the maximum.
 
 On a starved machine, and in a cluster too small for the warm-up, a new leader's thread stalled three times for 1.1 s, and it was replaced as stuck. In that run of `slow-disks`, writes resumed after 17.6 s instead of 10.6 s.
+
+### With the cache
+
+One full-size run each, with two kills. The target of 250 ms is missed.
+
+| Warm-up | Detection | Election | First decision | Backlog | Deoptimizations in 0.6 s | Slowest start |
+|---|---|---|---|---|---|---|
+| A controller with stand-ins, and tiny services | 52, 76 | 18, 24 | 53, 50 | 72, 90 | 260, 234 | 384 |
+| A private term of the leader's own classes, with bursts, content, ports, surges, system and batch jobs | 52, 52 | 20, 20 | 121, 30 | 58, 55 | 175, 179 | 420 |
+
+The second (311a64c6) gained nothing that shows, so it was removed. Most remaining deoptimizations are checks of a class. The slowest changes were acknowledged after about 190 ms, and needed as long again to start; that half was not traced.
+
+One run of a slow leader with that warm-up took **2,888 ms**. The leader was replaced only after 1.96 s, as silent for 1.28 s. The cause was not found, and the run was not repeated.
+
+**N1181, open.** A second run of `slow-disks` on the loaded machine repeated the 17 s: a cold leader's start counts as a stuck thread, and the needless second election takes 9 s on such disks. It has no test.

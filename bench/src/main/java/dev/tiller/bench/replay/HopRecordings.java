@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.bench.report.HopTimes;
 import dev.tiller.core.model.Namespaces;
-import dev.tiller.server.jvm.WarmUp;
 import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,10 +35,6 @@ final class HopRecordings {
         try (var recording = new RecordingFile(file)) {
           while (recording.hasMoreEvents()) {
             RecordedEvent event = recording.readEvent();
-            // That thread leads a private term, whose task ids and sequences are not the cluster's.
-            if (WarmUp.THREAD_NAME.equals(event.getThread().getJavaName())) {
-              continue;
-            }
             times.addPassage(
                 Hop.valueOf(event.getString("hop")),
                 serverId,

@@ -21,7 +21,7 @@ public record HealthView(
     List<Integer> faultyIds,
     List<Integer> successorIds,
     AdaptiveTimeouts timeouts) {
-  public static final HealthView INITIAL =
+  static final HealthView INITIAL =
       new HealthView(
           false, false, List.of(), List.of(), List.of(), List.of(), AdaptiveTimeouts.MINIMUM);
 }

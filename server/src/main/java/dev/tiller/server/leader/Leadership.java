@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -89,8 +88,7 @@ public final class Leadership {
       long term,
       long epoch,
       ClusterState applied,
-      Supplier<ClusterState> published,
-      Consumer<byte[]> proposeEntry) {
+      Supplier<ClusterState> published) {
     this.published = published;
     this.context = context;
     this.epoch = epoch;
@@ -98,7 +96,9 @@ public final class Leadership {
     this.proposed = new ProposedState(applied, context.serverId(), term);
     proposed.deferHashes();
     this.encoder =
-        new EntryEncoder(context.environment().getExecutor(Component.ENCODER), proposeEntry);
+        new EntryEncoder(
+            context.environment().getExecutor(Component.ENCODER),
+            bytes -> context.getLog().proposeEntry(term, bytes));
     setTime();
     this.roundTask =
         new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runRound);

@@ -172,15 +172,7 @@ public final class Replica {
   public Leadership startLeadership(long term, long epoch) {
     firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
-    leadership =
-        new Leadership(
-            context,
-            peers,
-            term,
-            epoch,
-            applied,
-            publisher::getState,
-            bytes -> context.getLog().proposeEntry(term, bytes));
+    leadership = new Leadership(context, peers, term, epoch, applied, publisher::getState);
     leadership.getController().queueUnsettledJobs(recentJobs.listJobNames());
     return leadership;
   }

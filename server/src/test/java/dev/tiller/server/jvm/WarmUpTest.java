@@ -18,8 +18,6 @@ class WarmUpTest {
           WorkerInfo.newBuilder()
               .setName("w" + id)
               .setDatacenter("dc1")
-              .setFirstPort(20_000)
-              .setPortCount(100)
               .setCpuMillis(8_000)
               .setMemoryMib(8_192);
       transaction.addPutWorkers(
