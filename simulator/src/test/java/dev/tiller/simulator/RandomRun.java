@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** One seed: a random cluster, workload and set of faults, and then a wait for progress. */
 final class RandomRun {
-  /** From here on, each even seed has gangs. Lower seeds keep the workloads that tests rely on. */
+  /** From here on, each even seed has gangs and arrays. The others keep their workloads. */
   static final long FIRST_GANG_SEED = 10_000;
 
   private RandomRun() {}

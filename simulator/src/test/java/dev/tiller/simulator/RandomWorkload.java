@@ -158,7 +158,7 @@ final class RandomWorkload {
         .setAutoRevert(random.nextBoolean())
         .setMinHealthyMs(events.drawPercent(40) ? 300 : 0)
         .setProgressDeadlineMs(random.nextInt(2_000, 5_000));
-    if (spec.getType() == JobType.BATCH && spec.getMaxUnavailable() == 2) {
+    if (hasGangs && spec.getType() == JobType.BATCH && spec.getMaxUnavailable() == 2) {
       spec.setParallelism(Math.max(1, spec.getCount() - 1));
     }
     drawAvailability(spec);
