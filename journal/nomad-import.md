@@ -31,3 +31,14 @@ Whether a construct is a note or makes the import incomplete is a judgement: it 
 - **A script's `$NOMAD_X` is defined, not rewritten.** Rewriting would need to parse each script.
 - **A template that reads its container's dynamic port gets a fixed `to`.** Templates are rendered for the whole job, and inside its own network the number is free.
 - **Nothing is downloaded** to compute an artifact's checksum. An import would then contact every URL in a stranger's file.
+
+## Found by a test with new job files
+
+Each of these was converted wrongly, without a finding. Recording what the converters read cannot detect them, because the construct was read.
+
+| Bug | Symptom | Cause and fix |
+|---|---|---|
+| N1380 | A batch task with `attempts = 0` was retried without limit | The last task's `restart` won, here that of a `prestart` task that waits for a database. Only the group's and the main task's count now, and another is a note |
+| N1381 | A group with `canary = 0` kept its job's canaries, and a `max_surge` | Each `update` block was applied only if its value was positive. The most specific value is now chosen first |
+| N1382 | A sidecar's env file overrode the main task's variables | Tiller's env files apply to all commands. A variable whose values differ is now reported as not imported. Moving it to `env` would work for constants, but not for secrets |
+| N1383 | A write to `${NOMAD_ALLOC_DIR}/data` failed with "Directory nonexistent" on a real worker | Nomad creates `alloc`, `local` and `secrets`. The importer now adds an empty `.keep` file to those that the job refers to. An init command with `mkdir` would need that program in the image |

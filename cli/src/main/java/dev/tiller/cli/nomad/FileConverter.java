@@ -21,8 +21,9 @@ record FileConverter(
     Map<String, ServiceAddress> services,
     ObjectNode output,
     ObjectNode command,
+    EnvConflicts envConflicts,
     Findings findings) {
-  private static final Pattern ASSIGNMENT =
+  static final Pattern ASSIGNMENT =
       Pattern.compile("\\s*(?:export\\s+)?([\\w.-]+)\\s*=\\s*([\"']?)(.*?)\\2\\s*");
 
   void convertFiles() {
@@ -102,6 +103,7 @@ record FileConverter(
     }
     if (isEnv && text != null) {
       file.put("env", true);
+      envConflicts.addFile(task, text, template.getLine());
     }
     addFile(file, template.getLine());
   }

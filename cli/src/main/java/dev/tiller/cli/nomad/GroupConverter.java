@@ -14,6 +14,7 @@ final class GroupConverter {
   private final Findings findings;
   private final GroupPorts ports;
   private final TaskVariables mainVariables;
+  private final EnvConflicts envConflicts = new EnvConflicts();
   private final ObjectNode output = JsonNodeFactory.instance.objectNode();
 
   GroupConverter(NomadGroup group, Findings findings) {
@@ -44,6 +45,8 @@ final class GroupConverter {
     for (Block task : group.tasks()) {
       convertTask(task, services);
     }
+    envConflicts.reportConflicts(findings);
+    TaskDirectories.addPlaceholderFiles(output);
     convertEphemeralDisk();
     ObjectNode resources = output.withObjectProperty("resources");
     ResourceConverter.convertResources(group, resources, findings);
@@ -100,9 +103,11 @@ final class GroupConverter {
     }
     var mounts = new MountConverter(group, task, variables, output, findings);
     mounts.convertMounts();
-    new FileConverter(group, task, variables, mounts, services, output, command, findings)
+    new FileConverter(
+            group, task, variables, mounts, services, output, command, envConflicts, findings)
         .convertFiles();
     variables.getScriptVariables().forEach(command.withObjectProperty("env")::put);
+    envConflicts.addEnv(task, command.get("env"));
     if (command.get("env").isEmpty()) {
       command.remove("env");
     }

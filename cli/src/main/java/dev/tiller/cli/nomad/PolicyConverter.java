@@ -25,6 +25,7 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     group.job().listBlocks("parameterized").forEach(this::convertParameters);
     // A later block is more specific.
     group.listBlocks("update").forEach(this::convertUpdate);
+    convertCanaries();
     for (Block migrate : group.listBlocks("migrate")) {
       if (migrate.getInteger("max_parallel", 1) > 1) {
         output.put("max_unavailable", migrate.getInteger("max_parallel", 1));
@@ -61,8 +62,15 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
         policy.put(name, update.isTrue(name));
       }
     }
-    int canaryCount = update.getInteger("canary", 0);
-    if (canaryCount > 0) {
+  }
+
+  private void convertCanaries() {
+    int canaryCount = 0;
+    for (Block update : group.listBlocks("update")) {
+      canaryCount = update.getInteger("canary", canaryCount);
+    }
+    if (canaryCount > 0 && !group.isBatch()) {
+      ObjectNode policy = output.withObjectProperty("update");
       policy.put("canary", canaryCount);
       // Nomad's canaries run beside the old tasks.
       if (group.getNomadType().equals("service")
@@ -74,7 +82,8 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
 
   /** Nomad restarts a task in place, and then reschedules it. Tiller counts both as attempts. */
   private void convertRestarts() {
-    List<Block> restarts = group.listBlocks("restart");
+    List<Block> restarts = new ArrayList<>(group.group().listBlocks("restart"));
+    restarts.addAll(group.getMainTask().listBlocks("restart"));
     List<Block> reschedules = group.listBlocks("reschedule");
     if (restarts.isEmpty() && reschedules.isEmpty()) {
       return;

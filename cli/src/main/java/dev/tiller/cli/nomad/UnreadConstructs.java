@@ -16,6 +16,7 @@ final class UnreadConstructs {
     addHarmless("use `gang: true` to place a job's tasks together", "job.all_at_once");
     addHarmless("use `tiller job scale`", "group.scaling", "task.scaling");
     addHarmless("use `tiller task exec`", "task.action");
+    addHarmless("all commands restart together, by the main task's policy", "task.restart");
     addHarmless(
         "the worker keeps each task's output, for `tiller task logs`",
         "task.logs",
