@@ -181,6 +181,70 @@ class DeferredLeaseTest extends DirectedTest {
     heal.run();
   }
 
+  /** Promises extend a lease, but begin none: the leader may refill the slot at any time. */
+  @Test
+  void taskDoesNotStartOnPromises() {
+    startCluster(3, 1);
+    runJob(setLease(Jobs.createSystemJob("system"), 5_000));
+    Machine machine = cluster.machines.getFirst();
+    Runnable resumeAgent = machine.pauseAgent();
+    placeAfterElection(Jobs.createService("service", 1));
+    assertThat(cluster.getState().isAwaitingLease(getTask())).isTrue();
+    cluster.runFor(20 * MILLISECOND);
+    Runnable resumeDisks = faults.stallAllDisks();
+    resumeAgent.run();
+    cluster.runFor(10 * SECOND);
+
+    assertThat(getRuns("system")).singleElement().matches(Run::isRunning);
+    assertThat(getRuns("service")).isEmpty();
+    resumeDisks.run();
+    awaitRunning("service", 1, 5 * SECOND);
+  }
+
+  @Test
+  void startsOnASlowClusterNeedNoPromises() {
+    startCluster(3, 12);
+    cluster.runFor(6 * SECOND);
+    requireAllLeases();
+    cluster.servers.forEach(server -> server.disk.syncNanos = 600 * MILLISECOND);
+    cluster.runFor(15 * SECOND);
+    cluster.machines.forEach(machine ->
+        machine.dropsMessage =
+            message -> {
+              assertThat(message.hasPromised()).isFalse();
+              return false;
+            });
+    for (int round = 0; round < 40; round++) {
+      submitJobs(getFollower(), MILLISECOND);
+      cluster.runFor(300 * MILLISECOND);
+    }
+    cluster.runFor(10 * SECOND);
+
+    assertThat(cluster.tasks.getStartCount()).isEqualTo(jobCount);
+    cluster.servers.forEach(server -> server.disk.syncNanos = 0);
+  }
+
+  /** The log makes progress, so no voter promises. */
+  @Test
+  void taskWithUnansweredReportsOutlastsLateGrants() {
+    startCluster(3, 1);
+    cluster.runFor(6 * SECOND);
+    requireAllLeases();
+    Machine machine = cluster.machines.getFirst();
+    machine.dropsMessage = GatewayMessage::hasReportsApplied;
+    execute(Jobs.putJob(Jobs.createService("service", 1)));
+    awaitRunning("service", 1, SECOND);
+    cluster.runFor(3 * SECOND);
+    Runnable heal =
+        faults.impairPackets(
+            faults.getServerHostIds(), List.of(machine.hostId), 0, 1_500 * MILLISECOND);
+    cluster.runFor(20 * SECOND);
+
+    assertThat(getRuns("service")).singleElement().matches(Run::isRunning);
+    machine.dropsMessage = _ -> false;
+    heal.run();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -136,14 +136,17 @@ final class FairnessChecker {
     });
   }
 
-  /** A job that awaits victims on other workers leaves to a later job what that one has freed. */
+  /** A job with victims elsewhere for all its tasks leaves to a later job what that has freed. */
   private static boolean haveOwnVictims(
       ClusterState state, JobState waiting, JobState placed, WorkerState worker) {
+    int awaitedTaskCount =
+        state.getWorkers().toList().stream()
+            .filter(other -> other.id() != worker.id())
+            .map(other -> HoldQueues.findPreemptionHold(other, waiting.name()))
+            .mapToInt(hold -> hold == null ? 0 : hold.getAwaitedTaskCount())
+            .sum();
     return HoldQueues.findPreemptionHold(worker, placed.name()) != null
-        && state.getWorkers().toList().stream()
-            .anyMatch(other ->
-                other.id() != worker.id()
-                    && HoldQueues.findPreemptionHold(other, waiting.name()) != null);
+        && awaitedTaskCount >= Math.max(1, LargeJobs.countVacancies(waiting));
   }
 
   static boolean goesBefore(JobState waiting, JobState placed) {

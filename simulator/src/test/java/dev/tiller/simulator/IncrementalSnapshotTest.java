@@ -77,7 +77,7 @@ class IncrementalSnapshotTest extends DirectedTest {
 
       assertThat(server.getNode().getLocalState().getContents().chunks)
           .noneMatch(chunk -> chunk.data().isInHeap());
-      assertThat(server.disk.mappingCount).isEqualTo(server.disk.listFiles(".part").size());
+      assertThat(server.disk.mappedFiles).hasSameSizeAs(server.disk.listFiles(".part"));
     }
     assertThat(readFiles(first).get("base")).hasSize(BASE_FILE_BYTES);
   }

@@ -1,5 +1,7 @@
 package dev.tiller.simulator;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
@@ -46,7 +48,7 @@ final class LogChecker {
   private final Set<String> launchedNames = new HashSet<>();
   private final List<Incident> incidents = new ArrayList<>();
   private final Map<StopReason, Integer> endCounts = new EnumMap<>(StopReason.class);
-  private final Set<Integer> reloadingServerIds = new HashSet<>();
+  private final Multiset<Integer> reloadingServerIds = HashMultiset.create();
   private boolean damageInjected;
   private int createdTaskCount;
 
@@ -65,7 +67,7 @@ final class LogChecker {
     damageInjected = true;
   }
 
-  /** A corrupted file may hold chunks of the state of {@code serverId}. */
+  /** Allows one reload by {@code serverId}, which has mapped a corrupted file. */
   void expectReload(int serverId) {
     reloadingServerIds.add(serverId);
   }
@@ -135,7 +137,7 @@ final class LogChecker {
           case TRANSACTION_REJECTED -> false;
           case JOB_QUARANTINED -> damageInjected && !incident.getDetail().contains("Exception");
           case REPLICA_RELOADED ->
-              damageInjected || reloadingServerIds.contains(incident.getServerId());
+              damageInjected || reloadingServerIds.remove(incident.getServerId());
           default -> damageInjected;
         };
     if (!expected) {

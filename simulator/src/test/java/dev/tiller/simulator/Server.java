@@ -194,8 +194,7 @@ final class Server {
   }
 
   void corruptFile() {
-    disk.corruptFile();
-    if (disk.mappingCount > 0) {
+    if (disk.corruptFile()) {
       cluster.logChecker.expectReload(id);
     }
     hasLatentDamage = true;

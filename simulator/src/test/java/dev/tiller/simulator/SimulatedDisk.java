@@ -32,8 +32,8 @@ final class SimulatedDisk {
   /** The duration of each sync of the log's writer thread, of a file or of the directory. */
   long syncNanos;
 
-  /** The open mappings of the running process. */
-  int mappingCount;
+  /** The file of each open mapping of the running process. */
+  final List<SimulatedFile> mappedFiles = new ArrayList<>();
 
   long syncCount;
   long tokenHash;
@@ -56,7 +56,7 @@ final class SimulatedDisk {
 
   /** Returns one process's access, which ends that of the previous process. */
   Disk mount() {
-    mappingCount = 0;
+    mappedFiles.clear();
     mount = new Mount();
     return mount;
   }
@@ -117,10 +117,10 @@ final class SimulatedDisk {
     mark = null;
   }
 
-  /** Flips one bit, or deletes one file. */
-  void corruptFile() {
+  /** Flips one bit, or deletes one file. Returns whether it has changed a mapped file's bytes. */
+  boolean corruptFile() {
     if (files.isEmpty()) {
-      return;
+      return false;
     }
     String name = events.drawElement(List.copyOf(files.keySet()));
     SimulatedFile file = files.get(name);
@@ -128,9 +128,10 @@ final class SimulatedDisk {
     if (file.getSize() == 0 || events.drawPercent(15)) {
       files.remove(name);
       durableFiles.remove(name);
-    } else {
-      file.flipBit(events.random.nextInt(file.getSize()), events.random.nextInt(Byte.SIZE));
+      return false;
     }
+    file.flipBit(events.random.nextInt(file.getSize()), events.random.nextInt(Byte.SIZE));
+    return mappedFiles.contains(file);
   }
 
   void flipBit(String name, int offset) {
@@ -286,7 +287,7 @@ final class SimulatedDisk {
       @Override
       public RandomAccessBytes mapBytes(long start, long size) throws IOException {
         checkOpen();
-        mappingCount++;
+        mappedFiles.add(file);
         return new RandomAccessBytes() {
           private boolean isUnmapped;
 
@@ -306,7 +307,7 @@ final class SimulatedDisk {
           @Override
           public void close() {
             isUnmapped = true;
-            mappingCount--;
+            mappedFiles.remove(file);
           }
         };
       }
