@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** Elections and exclusions that would not help. */
 class NoisyClusterTest extends DirectedTest {
@@ -123,6 +125,26 @@ class NoisyClusterTest extends DirectedTest {
       var _ = NoisyRun.countDisruptions(cluster, 6 * SECOND);
 
       assertThat(stalled.isServing()).isTrue();
+    }
+  }
+
+  /** N1360. The delay stands for TCP's backoff, or for the backlog in a paused server's sockets. */
+  @ParameterizedTest(name = "isPaused={0}")
+  @ValueSource(booleans = {false, true})
+  void serverThatIsSlowAtTheEndOfEachOutageReturnsSoon(boolean isPaused) {
+    Server server = getFollower();
+    for (int count = 0; count < 2; count++) {
+      Runnable resume = isPaused ? faults.pauseServer(server) : faults.isolateHost(server.hostId);
+      cluster.runFor(4 * SECOND);
+      Runnable heal =
+          faults.impairPackets(
+              List.of(server.hostId), faults.getServerHostIds(), 0, 1_200 * MILLISECOND);
+      resume.run();
+      cluster.runFor(SECOND);
+      heal.run();
+      assertThat(NoisyRun.countDisruptions(cluster, 8 * SECOND).exclusionCount()).isEqualTo(1);
+
+      assertThat(server.isServing()).isTrue();
     }
   }
 

@@ -69,6 +69,7 @@ final class HealthPolicy {
     exclusion.updateExclusion(
         isReportedSlow(serverId),
         exclusionLimit.permitsExclusion(serverId),
+        table.hasRecentOutage(),
         exclusionLimit.getWorkerCount(),
         nowNanos);
     exclusionLimit.recordExclusions(exclusion.isExcluded(), nowNanos);

@@ -33,11 +33,16 @@ final class HealthTable {
   private long updatedNanos;
   private long lastTickGapNanos;
   private long isolatedNanos;
+  // The last tick at which this server heard a majority.
+  private long connectedNanos;
+  private long outageEndNanos;
 
   HealthTable(int serverId, long nowNanos) {
     this.serverId = serverId;
     updatedNanos = nowNanos;
     isolatedNanos = nowNanos;
+    connectedNanos = nowNanos;
+    outageEndNanos = nowNanos;
   }
 
   List<Member> getMembers() {
@@ -82,6 +87,11 @@ final class HealthTable {
   /** Returns whether this server is isolated, or was recently. */
   boolean isCatchingUp() {
     return updatedNanos - isolatedNanos < Timeouts.CATCH_UP_NANOS;
+  }
+
+  /** Returns whether this server has just returned from a long pause or isolation. */
+  boolean hasRecentOutage() {
+    return updatedNanos - outageEndNanos < Timeouts.CATCH_UP_NANOS;
   }
 
   /** Returns whether every quorum has a link that has just lost a packet. */
@@ -168,7 +178,13 @@ final class HealthTable {
           hearsNoVoter || streamHeardVoters().anyMatch(other -> other.reportsFaulty(peer.id));
       peer.updateSilence(pauseNanos, minSilenceNanos, isCorroborated, nowNanos);
     }
-    isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
+    outageEndNanos =
+        nowNanos - connectedNanos >= Timeouts.RESPONSIVE_NANOS ? nowNanos : outageEndNanos;
+    if (isIsolated()) {
+      isolatedNanos = nowNanos;
+    } else {
+      connectedNanos = nowNanos;
+    }
     // After an outage, this server's links carry the entries that it has missed.
     long minLimitNanos =
         Math.max((isCatchingUp() ? 2 : 1) * Timeouts.SLOW_DELAY_NANOS, timeouts.linkPauseNanos());

@@ -37,9 +37,10 @@ public final class SlowExclusion {
    * Slowness must outlast an election, which may end it, and the move of the workers.
    *
    * @param isPermitted the verdict of the {@link ExclusionLimit}
+   * @param hasRecentOutage whether an outage explains the slowness, so that it is no relapse
    */
   void updateExclusion(
-      boolean isReportedSlow, boolean isPermitted, int workerCount, long nowNanos) {
+      boolean isReportedSlow, boolean isPermitted, boolean hasRecentOutage, int workerCount, long nowNanos) {
     unreportedNanos = isReportedSlow ? unreportedNanos : nowNanos;
     long healthyNanos = nowNanos - reportedNanos;
     long moveNanos = workerCount * NANOS_PER_WORKER;
@@ -56,7 +57,7 @@ public final class SlowExclusion {
       excludedNanos = nowNanos;
       reportedNanos = nowNanos;
       recoveryNanos =
-          healthyNanos < RELAPSE_NANOS ? RELAPSE_RECOVERY_NANOS : Timeouts.SLOW_RECOVERY_NANOS;
+          healthyNanos < RELAPSE_NANOS && !hasRecentOutage ? RELAPSE_RECOVERY_NANOS : Timeouts.SLOW_RECOVERY_NANOS;
     }
   }
 }
