@@ -78,7 +78,10 @@ public final class StateComparison {
         return "[" + key + "]" + difference;
       }
     }
-    return compareObjects(expected.size(), actual.size());
+    // The last key is derived from the lengths of the nodes.
+    return compareObjects(
+        List.of(expected.size(), expected.findLastKey()),
+        List.of(actual.size(), actual.findLastKey()));
   }
 
   private static @Nullable String compareElements(Object[] expected, Object[] actual) {
