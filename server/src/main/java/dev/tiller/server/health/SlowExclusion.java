@@ -40,7 +40,11 @@ public final class SlowExclusion {
    * @param hasRecentOutage whether an outage explains the slowness, so that it is no relapse
    */
   void updateExclusion(
-      boolean isReportedSlow, boolean isPermitted, boolean hasRecentOutage, int workerCount, long nowNanos) {
+      boolean isReportedSlow,
+      boolean isPermitted,
+      boolean hasRecentOutage,
+      int workerCount,
+      long nowNanos) {
     unreportedNanos = isReportedSlow ? unreportedNanos : nowNanos;
     long healthyNanos = nowNanos - reportedNanos;
     long moveNanos = workerCount * NANOS_PER_WORKER;
@@ -57,7 +61,9 @@ public final class SlowExclusion {
       excludedNanos = nowNanos;
       reportedNanos = nowNanos;
       recoveryNanos =
-          healthyNanos < RELAPSE_NANOS && !hasRecentOutage ? RELAPSE_RECOVERY_NANOS : Timeouts.SLOW_RECOVERY_NANOS;
+          healthyNanos < RELAPSE_NANOS && !hasRecentOutage
+              ? RELAPSE_RECOVERY_NANOS
+              : Timeouts.SLOW_RECOVERY_NANOS;
     }
   }
 }
