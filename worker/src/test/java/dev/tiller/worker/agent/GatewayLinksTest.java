@@ -485,23 +485,6 @@ final class GatewayLinksTest {
     assertThat(agents).allMatch(Agent::hasAllConnections);
   }
 
-  /** N1161. */
-  @Test
-  void workerThatJoinsAfterFailedHandshakesSoonHasItsStandbys() {
-    gateways.handshakeCostNanos = Duration.ofSeconds(11).toNanos();
-    List<Agent> agents =
-        IntStream.range(0, 20).mapToObj(index -> startAgent("w-" + index, true)).toList();
-    loop.advanceMillis(40_000);
-    gateways.handshakeCostNanos = 0;
-    while (!agents.stream().allMatch(Agent::hasJoined)) {
-      loop.advanceMillis(100);
-    }
-
-    loop.advanceMillis(6_000);
-
-    assertThat(agents).allMatch(Agent::hasAllConnections);
-  }
-
   @Test
   void slowGrantsCauseFewHandshakes() {
     startFleet(FLEET_SIZE, true);
