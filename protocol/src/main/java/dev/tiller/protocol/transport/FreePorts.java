@@ -23,7 +23,7 @@ public final class FreePorts {
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
-  private static final int CANDIDATE_COUNT = 11_000;
+  private static final int CANDIDATE_COUNT = 22_000;
   private static final int MAX_ATTEMPTS = 100;
 
   private static final int BLOCK_SIZE = 20;
