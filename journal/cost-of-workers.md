@@ -48,3 +48,21 @@ A handshake costs a server 1.8 ms: 47% for the JDK's check of the certificate, a
 ## The next question
 
 Do these changes hold on separate machines? What do a power loss of the leader, lists and metrics cost at 50,000 workers, and what limits `target-wave`, which has never run at full size?
+
+**N1161.** All at once, 8,000 workers took 39 and 95 s to have all their connections, and 50,000 took 99 s, on very slow hosts. Standbys competed with other workers' primaries, and two failed handshakes delayed a standby by up to 96 s.
+The first standbys are now spread over 0.4 ms for each worker, and a success ends the long backoff. 8,000 workers then had leases after 4.1 and 4.6 s, and standbys after 14 and 17 s; 20,000 after 24 and 52 s; 50,000 after 68 and 91 s.
+**The target of 15 s is missed**, and adding racks one by one had taken only 33 s. In the last run all 5,000 workers of one fleet host timed out on their first handshake, so the hosts are part of it. The accept queue of 512 also overflows.
+
+## Result
+
+One run of each, on different machines, with other changes in between.
+
+| | Before | After |
+|---|---|---|
+| 2,000 changes/s: assignments a second; cores of the workers' loops | 25,500; 2.4 | 19,600; 2.1 |
+| Saturated: assignments for a change; µs of those loops for a change | 12.8; 840 | 7.8; 550, with four servers that had workers |
+| The leader's primaries of 8,000, at 2,000 changes/s | 450 to 750 | 300 to 900 |
+| The same, saturated | 1,100 to 2,300 | 70 to 2,100 |
+
+**The leader still collects workers.** The race was one cause, but the counts show no gain from its fix. Under overload followers lag or are reported, the leader offers to take over, and its offer is usually the first.
+Offering later on the leader is untried. A renewal is no cheaper, and the simulated workers are cheaper only by the messages that they no longer get.

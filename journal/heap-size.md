@@ -54,5 +54,28 @@ So the starts were no faster, at the cost of a heap that is touched whole. Some 
 ## Choice
 
 - The limit is 75% of the machine's or cgroup's memory, as the JVM computes it, and at most 28 GiB. (It was 30 at first, which N1140 showed to be beyond the 29.5 GiB of compressed pointers: a cache trained on a large machine was then rejected by every server with a smaller heap.) The state budget follows the limit, as before. `tiller dev` and the benchmark divide that share among their servers.
-- G1 has a pause goal, a young generation that may shrink for it, and 24 mixed collections for a cycle instead of 8. Regions stay at 4 MiB, because the least work of a pause is counted in regions.
-- `HeapSizer` grows a busy server's heap until marking cycles are 20 s apart, up to half of the limit. So memory follows the load, and an idle server stays small.
+- G1 has a pause goal of 30 ms, and a young generation that may shrink for it.
+- `HeapSizer` grows a busy server's heap until marking cycles are 20 s apart, up to half of the limit, in steps of 1.25 GiB. So memory follows the load, and an idle server stays small.
+
+## What failed
+
+**24 mixed collections for a cycle, a goal of 25 ms and regions of 4 MiB** were committed without a run. I expected a third of the pause. The longest stayed at 113 to 213 ms in `large-fleet`; one of 205 ms freed two regions.
+The cost is the scan of the cards that point into the regions, which a persistent trie has everywhere. The longer phase also kept their refinement running: up to 1.5 cores of collection at saturation, twice that of 0.3.0. It was reverted.
+
+A scaled-down `tiller-bench loop` could not compare settings, because its heap is mostly its own workload. So ten servers of one saturated `mixed-wave` each had another, in one run:
+
+| Setting | Collection, CPU-seconds | Mixed pauses: median, longest | Withheld CPU |
+|---|---|---|---|
+| The default; two servers | 34; 27 | 32, 74; 37, 91 | 3%; 2% |
+| Cards of 128 bytes; two servers | 33; 29 | 39, 103; 35, 77 | 0%; 4% |
+| Only regions below 40% live, with cards of 128; of 512 | 23; 31 | 30, 64; 38, 107 | 0%; 2% |
+| Cards of 128, and one survivor age | 31 | 36, 138 | 2% |
+| Young fixed at 28%, without a goal | 20 | 76, 168 | 13% |
+
+No change stands out from the differences between machines. The goal halves the mixed pauses, for half as much collection time again. Remarks that doubled the heap took 90 to 130 ms, which led to the limit on a step.
+
+## Result
+
+**The target of 50 ms is missed.** The longest pause of a server was 50 to 104 ms in `mixed-wave` at 2,000 changes a second, 71 to 237 in `large-fleet` (a build without the limit on a step), and 203 to 363 in a saturated `target-wave`.
+At 2,000 changes a second collection takes 0.04 to 0.27 cores, where it took 0.27. At saturation the gain is not shown: in the first 20 s, while the heap still grew, it took 0.2 to 1.4 cores, and touching the new pages up to 0.3 more.
+The RSS rose from 2.5 GiB to between 3.6 and 5.8 in that wave. Shenandoah, with a heap that follows the load, is the next thing to try for the largest clusters.
