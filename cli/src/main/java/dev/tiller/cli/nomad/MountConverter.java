@@ -125,7 +125,8 @@ final class MountConverter {
 
   private void addSlotVolume(String name, String path, int line) {
     addVolume("name", name, path, /* isReadOnly= */ false);
-    findings.addNote(line, "each slot gets a new volume at %s, which keeps it on its worker", path);
+    findings.addNote(
+        line, "each slot gets a new, writable volume at %s, which keeps it on its worker", path);
   }
 
   private void addVolume(String field, String name, String path, boolean isReadOnly) {

@@ -46,6 +46,10 @@ final class ResourceConverter {
       Block resources = task.getBlock("resources");
       Block config = task.getBlock("config");
       resources.listBlocks("device").forEach(device -> addDevice(device, output, findings));
+      if (resources.getInteger("memory_max", 0) < 0) {
+        findings.addUnsupported(
+            resources.getLine("memory_max"), "unlimited memory: set resources.memory_limit");
+      }
       cpuMhz += getCpuMhz(task);
       memoryMib += getMemoryMib(task);
       memoryLimitMib +=

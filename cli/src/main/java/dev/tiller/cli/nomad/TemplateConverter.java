@@ -62,7 +62,7 @@ final class TemplateConverter {
           new Rule("(?:env|mustEnv) Q", match -> findVariable(match.group(1))),
           new Rule("(?:envOrDefault Q|or \\(env Q\\)) Q", this::findVariableOrDefault),
           new Rule("key Q", match -> getSecret(match.group(1))),
-          new Rule("keyOrDefault Q Q", match -> getSecret(match.group(1))),
+          new Rule("keyOrDefault Q Q", this::getSecretWithoutDefault),
           new Rule("(?:nomadVar|secret) Q", match -> new SecretPath(match.group(1))),
           new Rule(
               "(?:service|nomadService)(?: \\d+ \\S+)? Q(?: \"(?:passing|any)\")?",
@@ -283,6 +283,15 @@ final class TemplateConverter {
                   + formatTag("/-first")
                   + formatTag("/" + section));
     }
+  }
+
+  private Text getSecretWithoutDefault(Matcher match) {
+    findings.addNote(
+        line,
+        "a secret has no default, so store \"%s\" if %s has no value",
+        match.group(2),
+        match.group(1));
+    return getSecret(match.group(1));
   }
 
   private Text getSecret(String path) {

@@ -75,6 +75,20 @@ class NomadImporterTest {
   }
 
   @Test
+  void unlimitedMemoryAndTheDefaultOfAKeyAreReported() {
+    Conversion conversion =
+        convertTask(
+            """
+            resources { memory_max = -1 }
+            template { destination = "local/f" data = "{{ keyOrDefault `zone` `UTC` }}" }
+            """);
+
+    assertThat(listUnsupported(conversion)).singleElement().asString().contains("unlimited memory");
+    assertThat(conversion.findings())
+        .anyMatch(finding -> finding.message().contains("store \"UTC\""));
+  }
+
+  @Test
   void devicesKeepTheirTypeAndCount() {
     Conversion conversion =
         convertTask(
