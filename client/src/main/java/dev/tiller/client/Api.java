@@ -529,6 +529,11 @@ public final class Api {
     return createList("/v1/resources", ResourceInfo.class);
   }
 
+  /** Deletes the resource although a job uses it. */
+  public static ApiRequest<Acknowledgement> forceDeleteResource(String name) {
+    return deleteResource(name).withParameter("force", true);
+  }
+
   public static ApiRequest<Acknowledgement> deleteResource(String name) {
     return createWrite("DELETE", getResourcePath(name), null, Acknowledgement.class);
   }

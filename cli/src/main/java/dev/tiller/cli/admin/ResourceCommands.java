@@ -10,6 +10,7 @@ import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.ResourceInfo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tiller resource}. */
@@ -45,9 +46,11 @@ public final class ResourceCommands {
       description = "Delete a resource. Its tasks keep running, and new ones wait.")
   void deleteResource(
       @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--force", description = "Delete it although a job uses it.") boolean force,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    Acknowledgement result = client.execute(Api.deleteResource(name));
+    Acknowledgement result = 
+        client.execute(force ? Api.forceDeleteResource(name) : Api.deleteResource(name));
     output.printMessage(
         result,
         name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": deleted"));

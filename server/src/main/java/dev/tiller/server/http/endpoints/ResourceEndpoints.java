@@ -11,12 +11,14 @@ import dev.tiller.client.model.ResourceLimit;
 import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.NamedCounts;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.CountFields;
 import dev.tiller.server.jobspec.Fields;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The counted resources of the cluster. */
@@ -46,7 +48,8 @@ public final class ResourceEndpoints {
                 ADMIN,
                 "deleteResource",
                 "Delete a counted resource; its tasks keep running")
-            .buildJson(Acknowledgement.class, exchange -> setLimit(exchange, 0)));
+            .withParameters(Deletions.FORCE)
+            .buildJson(Acknowledgement.class, ResourceEndpoints::deleteResource));
   }
 
   private static CompletableFuture<Page<ResourceInfo>> listResources(Exchange exchange) {
@@ -65,13 +68,35 @@ public final class ResourceEndpoints {
 
   private static CompletableFuture<Acknowledgement> putResource(Exchange exchange) {
     int limit = Fields.requirePresent("limit", exchange.parseBody(ResourceLimit.class).limit());
-    return setLimit(
-        exchange, Fields.requireRange("limit", limit, 1, ClusterResources.MAX_UNIT_COUNT));
+    Fields.requireRange("limit", limit, 1, ClusterResources.MAX_UNIT_COUNT);
+    return Results.submitAndAcknowledge(exchange, createCommand(parseName(exchange), limit));
   }
 
-  private static CompletableFuture<Acknowledgement> setLimit(Exchange exchange, int limit) {
-    String name = CountFields.parseName("name", exchange.getPathName());
-    return Results.submitAndAcknowledge(
-        exchange, Command.newBuilder().setSetClusterResource(NamedCounts.createEntry(name, limit)));
+  private static CompletableFuture<Acknowledgement> deleteResource(Exchange exchange) {
+    String name = parseName(exchange);
+    return Deletions.submitUnlessUsed(
+        exchange, createCommand(name, 0), state -> describeUse(state, name));
+  }
+
+  private static Optional<String> describeUse(ClusterState state, String name) {
+    if (ClusterResources.getLimits(state).getCount(name) == 0) {
+      return Optional.empty();
+    }
+    return Deletions.streamUnfinishedJobs(state)
+        .filter(job ->
+            Deletions.streamStartableSpecs(job)
+                .anyMatch(spec -> ClusterResources.getDemand(spec).getCount(name) > 0))
+        .findAny()
+        .map(job ->
+            "job=%s uses resource=%s, and could start no task without it; stop the job, or force the deletion"
+                .formatted(job.name(), name));
+  }
+
+  private static String parseName(Exchange exchange) {
+    return CountFields.parseName("name", exchange.getPathName());
+  }
+
+  private static Command.Builder createCommand(String name, int limit) {
+    return Command.newBuilder().setSetClusterResource(NamedCounts.createEntry(name, limit));
   }
 }

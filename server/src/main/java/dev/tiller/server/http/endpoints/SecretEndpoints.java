@@ -10,13 +10,11 @@ import dev.tiller.client.model.SecretInfo;
 import dev.tiller.client.model.SecretRequest;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteSecret;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EncryptedValues;
 import dev.tiller.core.state.JobState;
-import dev.tiller.server.http.messages.Parameter;
 import dev.tiller.server.http.messages.ProblemException;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
@@ -28,7 +26,6 @@ import dev.tiller.server.templates.FileTemplate;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -36,9 +33,6 @@ import java.util.function.Predicate;
 /** The routes of secrets. None returns a value. */
 public final class SecretEndpoints {
   private static final int MAX_VALUE_BYTES = 64 << 10;
-
-  private static final Parameter<Boolean> FORCE =
-      new Parameter<>("force", Boolean.class, "Deletes the secret although a job uses it.");
 
   private final ServerNode node;
   private final SecretsKeyFile keyFile;
@@ -80,7 +74,7 @@ public final class SecretEndpoints {
             .withBody(SecretRequest.class)
             .buildJson(Acknowledgement.class, this::putSecret),
         Route.defineRoute("DELETE", "/v1/secrets/{name}", DEPLOY, "deleteSecret", "Delete a secret")
-            .withParameters(FORCE)
+            .withParameters(Deletions.FORCE)
             .buildJson(Acknowledgement.class, SecretEndpoints::deleteSecret));
   }
 
@@ -123,19 +117,10 @@ public final class SecretEndpoints {
 
   private static CompletableFuture<Acknowledgement> deleteSecret(Exchange exchange) {
     String name = parseName(exchange);
-    Command.Builder command =
-        Command.newBuilder().setDeleteSecret(DeleteSecret.newBuilder().setName(name));
-    if (exchange.getParameter(FORCE, false)) {
-      return Results.submitAndAcknowledge(exchange, command);
-    }
-    return exchange
-        .getSubmitter()
-        .awaitPredecessor()
-        .thenCompose(_ -> exchange.prepareWrite(state -> describeUse(state, name)))
-        .thenCompose(use ->
-            use.isEmpty()
-                ? Results.submitAndAcknowledge(exchange, command)
-                : Results.acknowledgeRepeat(exchange, new ProblemException(409, use.get())));
+    return Deletions.submitUnlessUsed(
+        exchange,
+        Command.newBuilder().setDeleteSecret(DeleteSecret.newBuilder().setName(name)),
+        state -> describeUse(state, name));
   }
 
   private static Optional<String> describeUse(ClusterState state, String name) {
@@ -157,20 +142,14 @@ public final class SecretEndpoints {
     String namespace = Namespaces.getNamespace(secretName);
     return state.getSecrets().findSecret(secretName) == null
         ? Optional.empty()
-        : Streams.stream(state.getJobs())
-            .filter(job -> job.isVisible() && Namespaces.getNamespace(job.name()).equals(namespace))
-            .filter(job -> !job.record().getStopped() && job.record().getFinishedAtMs() == 0)
+        : Deletions.streamUnfinishedJobs(state)
+            .filter(job -> Namespaces.getNamespace(job.name()).equals(namespace))
             .filter(job -> usesSecret(state, job, Namespaces.getLocalName(secretName)))
             .findAny();
   }
 
-  /** During a rollout, a job also starts tasks of its stable or fallback version. */
   private static boolean usesSecret(ClusterState state, JobState job, String localName) {
-    return job.versions().stream()
-        .filter(version ->
-            version.getVersion() == job.record().getVersion()
-                || Objects.equals(version, job.findStableOrFallbackVersion()))
-        .map(JobVersion::getSpec)
+    return Deletions.streamStartableSpecs(job)
         .anyMatch(spec ->
             spec.getTask().getRegistrySecret().equals(localName)
                 || spec.getTask().getSecretsList().stream()
