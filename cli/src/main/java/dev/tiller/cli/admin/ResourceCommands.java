@@ -49,7 +49,7 @@ public final class ResourceCommands {
       @Option(names = "--force", description = "Delete it although a job uses it.") boolean force,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    Acknowledgement result = 
+    Acknowledgement result =
         client.execute(force ? Api.forceDeleteResource(name) : Api.deleteResource(name));
     output.printMessage(
         result,

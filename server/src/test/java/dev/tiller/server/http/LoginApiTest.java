@@ -3,6 +3,7 @@ package dev.tiller.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -21,6 +22,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.LoginApi;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.model.AuditEntry;
 import dev.tiller.client.model.LoginRequest;
 import dev.tiller.client.model.LoginResult;
 import dev.tiller.client.model.LoginStart;
@@ -160,6 +162,19 @@ class LoginApiTest {
 
     assertThat(login.token().permissions()).containsExactly(TokenPermission.EXEC);
     assertThat(login.token().namespaces()).containsExactly("a");
+  }
+
+  @Test
+  void auditLogNamesTheTokenOfALoginAndItsLogout() throws Exception {
+    LoginResult login = logIn(createClaims("b"));
+    try (TillerClient client = createClient(login)) {
+      client.execute(LoginApi.logOut());
+    }
+
+    String name = login.token().name();
+    assertThat(api.cluster.execute(Api.listAuditEntries(null, name, null, null)).items())
+        .extracting(AuditEntry::action, AuditEntry::subject)
+        .containsExactly(tuple("logout", name), tuple("login", name));
   }
 
   @Test

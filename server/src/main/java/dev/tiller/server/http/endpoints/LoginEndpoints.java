@@ -14,6 +14,7 @@ import dev.tiller.client.model.LoginRequest;
 import dev.tiller.client.model.LoginResult;
 import dev.tiller.client.model.LoginStart;
 import dev.tiller.core.controller.commands.IdentityProviders;
+import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.IdentityProvider;
 import dev.tiller.core.model.RevokeToken;
@@ -243,6 +244,8 @@ public final class LoginEndpoints {
     }
     return Results.submitAndAcknowledge(
         exchange,
-        Command.newBuilder().setRevokeToken(RevokeToken.newBuilder().setName(token.getName())));
+        Command.newBuilder()
+            .setRevokeToken(RevokeToken.newBuilder().setName(token.getName()))
+            .setAudit(AuditRecord.newBuilder().setAction("logout").setSubject(token.getName())));
   }
 }
