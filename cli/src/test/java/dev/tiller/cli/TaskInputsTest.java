@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.transport.FreePorts;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,40 @@ class TaskInputsTest {
         .contains("password")
         .doesNotContain("$one");
     assertThat(cli.runSuccessfully("secret", "list")).contains("password").doesNotContain("two");
+  }
+
+  @Test
+  void eachTaskGetsItsOwnVariablesInATemplateAndAfterItsChange() throws Exception {
+    cli.runSuccessfully("secret", "put", "literal", "${TILLER_SLOT}");
+    Path file =
+        cli.writeFile(
+            "own.yaml",
+            """
+            name: own
+            count: 2
+            command: [sh, own.sh]
+            env: {GREETING: "it's #1"}
+            resources: {ports: [http]}
+            update: {min_healthy: 0s}
+            files:
+              - path: own.sh
+                content: |
+                  show() { echo "$QUOTED $(sed "s/:$TILLER_PORT_HTTP /:own /" a.conf)"; }
+                  trap show HUP; show; while :; do sleep 0.1; done
+              - {path: a.env, env: true, template: "QUOTED={{env.GREETING}}@{{env.TILLER_DATACENTER}}"}
+              - path: a.conf
+                on_change: SIGHUP
+                template: "{{env.TILLER_SLOT}}:{{env.TILLER_PORT_HTTP}} {{secrets.literal}}"
+            """);
+    cli.runSuccessfully("job", "run", file);
+    for (String secretValue : List.of("${TILLER_SLOT}", "second")) {
+      cli.runSuccessfully("secret", "put", "literal", secretValue);
+      var tasks = cli.readJson("task", "list", "--job=own").valueStream().toList();
+      assertThat(tasks).hasSize(2);
+      for (var task : tasks) {
+        waitForOutput(task.get("id").asString(), "it's #1@dc1 %s:own %s\n".formatted(task.get("slot").asString(), secretValue));
+      }
+    }
   }
 
   @Test

@@ -54,6 +54,7 @@ final class MachineDetector {
     ExecSettings.Builder settings =
         ExecSettings.newBuilder()
             .setWorkerName(config.name())
+            .setDatacenter(config.datacenter())
             .setWorkerAddress(
                 address != null
                     ? address

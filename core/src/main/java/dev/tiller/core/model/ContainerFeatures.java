@@ -24,7 +24,7 @@ final class ContainerFeatures {
       return true;
     }
     for (InlineFile file : task.getFilesList()) {
-      if (file.getEnv() || TaskPaths.isAbsolute(file.getPath())) {
+      if (file.getEnv() || file.getReadsVariables() || TaskPaths.isAbsolute(file.getPath())) {
         return true;
       }
     }

@@ -23,6 +23,9 @@ public final class EnvFile {
   private static final Pattern COMMENT = Pattern.compile("(?s)[ \\t]#.*");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[\"\\\\/bfnrt])");
 
+  /** Precedes a variable's name in the key of a placeholder. No secret's name contains it. */
+  public static final String VARIABLE_KEY_PREFIX = ":";
+
   /** Rendered text may also have task ids between single NUL characters. */
   private static final Pattern PLACEHOLDER = Pattern.compile("\0\0\\$([^\0]++)\0");
 
@@ -81,7 +84,8 @@ public final class EnvFile {
     return output.toString();
   }
 
-  private static String insertValues(String text, UnaryOperator<String> getValue) {
+  /** Inserts the values of the placeholders into any text, without quoting. */
+  public static String insertValues(String text, UnaryOperator<String> getValue) {
     return PLACEHOLDER
         .matcher(text)
         .replaceAll(placeholder -> Matcher.quoteReplacement(getValue.apply(placeholder.group(1))));

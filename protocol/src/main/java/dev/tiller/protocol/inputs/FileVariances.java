@@ -25,7 +25,12 @@ public final class FileVariances {
   public static String removeMarks(String text, FileVariance.Builder variance) {
     var content = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
-      if (text.charAt(index) == MARK) {
+      if (variance.getTaskIdOffsetsCount() % 2 == 0 && text.startsWith("\0\0", index)) {
+        // A placeholder of EnvFile, which the worker replaces.
+        int endIndex = text.indexOf(MARK, index + 2);
+        content.append(text, index, endIndex + 1);
+        index = endIndex;
+      } else if (text.charAt(index) == MARK) {
         variance.addTaskIdOffsets(content.length());
       } else {
         content.append(text.charAt(index));

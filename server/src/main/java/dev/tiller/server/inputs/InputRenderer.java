@@ -161,6 +161,11 @@ final class InputRenderer {
                 ? EnvFile.createPlaceholder(name)
                 : templateSecrets.get(name).toStringUtf8());
       }
+      for (String name : template.getVariableNames()) {
+        values.put(
+            FileTemplate.VARIABLE_PREFIX + name,
+            EnvFile.createPlaceholder(EnvFile.VARIABLE_KEY_PREFIX + name));
+      }
       if (!template.getExportSections().isEmpty()) {
         sources.addExports();
         values.putAll(
@@ -191,7 +196,13 @@ final class InputRenderer {
       }
       String text = template.render(values, outputBudget);
       if (file.getEnv()) {
-        text = EnvFile.replacePlaceholders(text, this::chargeSecret);
+        text =
+            EnvFile.replacePlaceholders(
+                text,
+                key ->
+                    key.startsWith(EnvFile.VARIABLE_KEY_PREFIX)
+                        ? EnvFile.createPlaceholder(key)
+                        : chargeSecret(key));
       }
       ByteString content =
           ByteString.copyFromUtf8(hasMarks ? FileVariances.removeMarks(text, variance) : text);

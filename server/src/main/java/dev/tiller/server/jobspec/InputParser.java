@@ -87,7 +87,11 @@ final class InputParser {
           "must be a signal or none in a template that lists exports, or every deployment of"
               + " another namespace would restart this job");
     }
-    return InlineFile.newBuilder().setTemplate(true).setContent(text).setOnChange(action);
+    return InlineFile.newBuilder()
+        .setTemplate(true)
+        .setContent(text)
+        .setOnChange(action)
+        .setReadsVariables(!template.getVariableNames().isEmpty());
   }
 
   private static InlineFile.Builder parseIdentity(

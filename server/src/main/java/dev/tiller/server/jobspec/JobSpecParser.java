@@ -84,6 +84,7 @@ public final class JobSpecParser {
     VolumeFields.checkSlotVolumes(job, builder);
     InputParser.checkSelfListing(builder.getName(), task);
     JobSpec spec = builder.build();
+    TemplateVariables.checkNames(spec);
     checkSize("", spec);
     return spec;
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileTemplate {
   public static final String SECRET_PREFIX = "secrets.";
   public static final String SERVICE_PREFIX = "services.";
+  public static final String VARIABLE_PREFIX = "env.";
 
   /** The {@code on_change} of a file whose change restarts its job. */
   public static final String RESTART_ACTION = "restart";
@@ -34,6 +35,7 @@ public final class FileTemplate {
   private final String text;
   private final SortedSet<String> secretNames = new TreeSet<>();
   private final SortedSet<String> serviceNames = new TreeSet<>();
+  private final SortedSet<String> variableNames = new TreeSet<>();
   private final SortedSet<String> exportSections = new TreeSet<>();
   private final SortedSet<String> testedTags = new TreeSet<>();
   private final SortedSet<String> fieldNames = new TreeSet<>();
@@ -54,6 +56,11 @@ public final class FileTemplate {
 
   public SortedSet<String> getServiceNames() {
     return serviceNames;
+  }
+
+  /** Returns the task's variables that the template reads. Only the worker knows their values. */
+  public SortedSet<String> getVariableNames() {
+    return variableNames;
   }
 
   /** Returns the names of the sections over exported jobs, such as {@code exports.public}. */
@@ -101,12 +108,14 @@ public final class FileTemplate {
       checkLength(name);
       if (name.startsWith(SECRET_PREFIX)) {
         secretNames.add(name.substring(SECRET_PREFIX.length()));
+      } else if (name.startsWith(VARIABLE_PREFIX)) {
+        variableNames.add(name.substring(VARIABLE_PREFIX.length()));
       } else if (TASK_FIELDS.contains(name) || name.startsWith("ports.")) {
         fieldNames.add(name);
       } else if (exportSections.isEmpty() || !ExportValues.FIELDS.contains(name)) {
         throw new IllegalArgumentException(
-            ("unknown name {{%s}}; expected secrets.NAME, or inside {{#services.JOB}} one of address,"
-                    + " ports.NAME, task_id, slot, worker and datacenter, or inside {{#exports}} or"
+            ("unknown name {{%s}}; expected secrets.NAME or env.NAME, or inside {{#services.JOB}}"
+                    + " one of address, ports.NAME, task_id, slot, worker and datacenter, or inside {{#exports}} or"
                     + " {{#routes}} one of namespace, job, id, host, path, tasks and port")
                 .formatted(name));
       }
@@ -127,6 +136,10 @@ public final class FileTemplate {
       } else if (name.startsWith(ExportValues.TAGGED_PREFIX) && !exportSections.isEmpty()) {
         checkLength(name);
         testedTags.add(name.substring(ExportValues.TAGGED_PREFIX.length()));
+      } else if (name.startsWith(VARIABLE_PREFIX)) {
+        throw new IllegalArgumentException(
+            "%s cannot be a section, because the worker inserts its value after the rendering"
+                .formatted(name));
       } else {
         visitVariable(name);
       }

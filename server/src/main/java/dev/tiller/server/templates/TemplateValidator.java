@@ -27,6 +27,9 @@ public final class TemplateValidator implements Mustache.Visitor {
     Map<String, Object> values = new HashMap<>();
     template.getSecretNames().forEach(name -> values.put(FileTemplate.SECRET_PREFIX + name, ""));
     template
+        .getVariableNames()
+        .forEach(name -> values.put(FileTemplate.VARIABLE_PREFIX + name, ""));
+    template
         .getServiceNames()
         .forEach(name -> values.put(FileTemplate.SERVICE_PREFIX + name, List.of()));
     try {

@@ -74,6 +74,15 @@ class EnvTemplateTest {
   }
 
   @Test
+  void variableOfTheTaskIsLeftToTheWorker() {
+    String content =
+        renderTemplate("URL={{secrets.s}}@{{env.TILLER_WORKER}}", "it's").getFiles(0).getContent();
+
+    assertThat(EnvFile.parseVariables(EnvFile.replacePlaceholders(content, key -> key + " #\"")))
+        .isEqualTo(Map.of("URL", "it's@:TILLER_WORKER #\""));
+  }
+
+  @Test
   void insertedSecretsCountTowardTheSizeLimit() {
     assertThat(renderTemplate("A=" + "{{secrets.s}}".repeat(17), "x".repeat(64_000)).getError())
         .contains("total more than 1048576 bytes");

@@ -2,6 +2,7 @@ package dev.tiller.server.jobspec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tiller.client.jobfile.JobFileEntry;
@@ -35,6 +36,7 @@ final class TaskConfigurationFieldsTest {
         "resources: {memory_limit: 1GiB}",
         "files: [{path: /etc/a, content: x}]",
         "files: [{path: a, template: 'A={{secrets.a}}', env: true}]",
+        "files: [{path: a, template: '{{env.TILLER_HOST_PORT_A}}'}], resources: {ports: [a]}",
         "artifacts: [{url: 'http://a/b', sha256: SHA, path: /usr/bin/}]",
         "volumes: [{name: d, sub_path: ./a/b/, path: /data}]",
         "volumes: [{name: d, path: /data/cache}, {name: e, path: /data}]"
@@ -44,6 +46,14 @@ final class TaskConfigurationFieldsTest {
 
     assertThat(Capabilities.isRequired(spec, Capabilities.TASK_CONFIGURATION)).isTrue();
     assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+  }
+
+  @Test
+  void templateThatReadsAnUndefinedVariableIsRefused() {
+    assertThatThrownBy(() ->
+            parseFields("image: app, files: [{path: a, template: '{{env.TILLER_PORT_HTTP}}'}]"))
+        .hasMessageContaining("files[0].template")
+        .hasMessageContaining("{{env.TILLER_PORT_HTTP}} is not in the job's env");
   }
 
   @Test

@@ -48,6 +48,7 @@ class FileTemplateTest {
   @ParameterizedTest
   @CsvSource({
     "{{class.name}}, unknown name",
+    "{{#env.A}}x{{/env.A}}, cannot be a section",
     "{{>/etc/passwd}}, cannot include",
     "{{#services.web}}, services.web",
     "{{#entrySet}}{{/entrySet}}, unknown name"

@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.TaskPaths;
+import dev.tiller.worker.supervisor.process.FileVariables;
 import dev.tiller.worker.supervisor.process.Linux;
 import dev.tiller.worker.supervisor.sandbox.ContainerMounts;
 import dev.tiller.worker.supervisor.sandbox.UserIds;
@@ -24,7 +25,9 @@ public record TaskFiles(TaskContext task, UserIds owner) {
   public void createWorkDirectory() throws IOException {
     Path workDirectory = Directories.createPublic(task.getWorkDirectory());
     RenderedFiles.recordFiles(task);
-    for (InlineFile file : task.getTemplate().getFilesList()) {
+    var variables = new FileVariables(task);
+    for (InlineFile rendered : task.getTemplate().getFilesList()) {
+      InlineFile file = insertValues(variables, rendered);
       if (isMounted(file)) {
         Path source = ContainerMounts.getSource(task, file);
         Files.createDirectories(source.getParent());
@@ -52,7 +55,8 @@ public record TaskFiles(TaskContext task, UserIds owner) {
    * Follows no link that the running task may have made. A file in the work directory is replaced
    * atomically.
    */
-  void replaceFile(InlineFile file) throws IOException {
+  void replaceFile(InlineFile rendered) throws IOException {
+    InlineFile file = insertValues(new FileVariables(task), rendered);
     if (isMounted(file)) {
       overwriteFile(ContainerMounts.getSource(task, file), file.getContentBytes());
       return;
@@ -66,6 +70,15 @@ public record TaskFiles(TaskContext task, UserIds owner) {
       moveFile(source, Objects.requireNonNull(staged.getFileName()), source, path);
     } finally {
       Files.deleteIfExists(staged);
+    }
+  }
+
+  private static InlineFile insertValues(FileVariables variables, InlineFile file)
+      throws IOException {
+    try {
+      return variables.insertValues(file);
+    } catch (IllegalArgumentException invalid) {
+      throw new IOException(invalid.getMessage(), invalid);
     }
   }
 

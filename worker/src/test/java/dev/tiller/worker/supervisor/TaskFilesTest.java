@@ -1,9 +1,11 @@
 package dev.tiller.worker.supervisor;
 
+import static dev.tiller.worker.Launches.addVariable;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.tiller.core.model.EnvFile;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.supervisor.sandbox.UserIds;
@@ -57,6 +59,26 @@ final class TaskFilesTest {
     RenderedFiles.deleteFiles(task.directory(), 1);
 
     assertThat(task.getWorkDirectory()).isEmptyDirectory();
+  }
+
+  @Test
+  void insertedVariablesAreBounded(@TempDir Path root) throws IOException {
+    var task =
+        new TaskContext(
+            addVariable(createLaunch(1), "LARGE", "x".repeat(1 << 19)).build(),
+            ExecSettings.newBuilder().setRootless(true).build(),
+            new WorkerDirectory(root));
+    var files = new TaskFiles(task, new UserIds(0, 0));
+    files.createWorkDirectory();
+    String placeholder = EnvFile.createPlaceholder(EnvFile.VARIABLE_KEY_PREFIX + "LARGE");
+    InlineFile.Builder file = InlineFile.newBuilder().setPath("a").setReadsVariables(true);
+
+    files.replaceFile(file.setContent(placeholder.repeat(2)).build());
+
+    assertThatIOException()
+        .isThrownBy(() -> files.replaceFile(file.setContent(placeholder.repeat(3)).build()))
+        .withMessageContaining("template a: the inserted variables total more than");
+    assertThat(task.getWorkDirectory().resolve("a")).hasSize(1 << 20);
   }
 
   @Test

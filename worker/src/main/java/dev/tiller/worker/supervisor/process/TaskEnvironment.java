@@ -36,20 +36,31 @@ public final class TaskEnvironment {
   /** {@code defaults} are the variables that the job may override. */
   public TaskEnvironment(
       TaskContext task, TaskCommand command, Map<String, String> defaults, Path workDirectory) {
+    // The job's PATH or JAVA_TOOL_OPTIONS must not affect the unpacking of its artifacts.
+    this(
+        task,
+        command.role() == TaskCommand.Role.ARTIFACT ? List.of() : listJobVariables(task, command),
+        defaults,
+        workDirectory);
+  }
+
+  TaskEnvironment(
+      TaskContext task,
+      List<Variable> jobVariables,
+      Map<String, String> defaults,
+      Path workDirectory) {
     TaskLaunch launch = task.launch();
     ExecSettings settings = task.settings();
     variables.putAll(defaults);
     Map<String, String> unexpanded = new LinkedHashMap<>();
-    // The job's PATH or JAVA_TOOL_OPTIONS must not affect the unpacking of its artifacts.
-    if (command.role() != TaskCommand.Role.ARTIFACT) {
-      for (Variable variable : listJobVariables(task, command)) {
-        unexpanded.remove(variable.getName());
-        (variable.getHasReferences() ? unexpanded : variables)
-            .put(variable.getName(), variable.getValue());
-      }
+    for (Variable variable : jobVariables) {
+      unexpanded.remove(variable.getName());
+      (variable.getHasReferences() ? unexpanded : variables)
+          .put(variable.getName(), variable.getValue());
     }
     // The CLI reads this variable too, so a job may set it.
     variables.putIfAbsent("TILLER_NAMESPACE", Namespaces.getNamespace(launch.getJobName()));
+    variables.putIfAbsent("TILLER_DATACENTER", settings.getDatacenter());
     if (launch.getSlotCount() > 0) {
       variables.putIfAbsent("TILLER_COUNT", Integer.toString(launch.getSlotCount()));
     }
@@ -89,10 +100,12 @@ public final class TaskEnvironment {
   /** A later variable replaces an earlier one. */
   private static List<Variable> listJobVariables(TaskContext task, TaskCommand command) {
     List<Variable> variables = new ArrayList<>(task.getTemplate().getEnvList());
+    var fileVariables = new FileVariables(task);
     for (InlineFile file : task.getTemplate().getFilesList()) {
       if (file.getEnv()) {
+        String content = fileVariables.insertValues(file).getContent();
         try {
-          EnvFile.parseVariables(file.getContent())
+          EnvFile.parseVariables(content)
               .forEach((name, value) ->
                   variables.add(Variable.newBuilder().setName(name).setValue(value).build()));
         } catch (IllegalArgumentException invalid) {
