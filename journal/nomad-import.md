@@ -29,7 +29,7 @@ Whether a construct is a note or makes the import incomplete is a judgement: it 
 
 - **A container's files go to `/local` and `/secrets`**, not under `/task`, because configuration files refer to each other by those paths.
 - **A script's `$NOMAD_X` is defined, not rewritten.** Rewriting would need to parse each script.
-- **A template that reads its container's dynamic port gets a fixed `to`.** Templates are rendered for the whole job, and inside its own network the number is free.
+- **A template's `env` becomes [`{{env.NAME}}`](variables-in-templates.md).** At first a container's dynamic port got a fixed `to`, and lines of env files moved to `env`. That covered no process, and no address.
 - **Nothing is downloaded** to compute an artifact's checksum. An import would then contact every URL in a stranger's file.
 
 ## Found by a test with new job files
@@ -42,3 +42,6 @@ Each of these was converted wrongly, without a finding. Recording what the conve
 | N1381 | A group with `canary = 0` kept its job's canaries, and a `max_surge` | Each `update` block was applied only if its value was positive. The most specific value is now chosen first |
 | N1382 | A sidecar's env file overrode the main task's variables | Tiller's env files apply to all commands. A variable whose values differ is now reported as not imported. Moving it to `env` would work for constants, but not for secrets |
 | N1383 | A write to `${NOMAD_ALLOC_DIR}/data` failed with "Directory nonexistent" on a real worker | Nomad creates `alloc`, `local` and `secrets`. The importer now adds an empty `.keep` file to those that the job refers to. An init command with `mkdir` would need that program in the image |
+| N1560 | A read-only Docker volume became a new, writable one, with only a note | Such a volume holds what something else wrote, so an empty one cannot work. It is reported as not imported, unless the group also writes it |
+| N1561 | A host volume stayed read-only if its first task mounted it so and a second wrote to it | The first mount won. A writer now makes it writable, with a note |
+| N1562 | A dispatch parameter in an env template reached the task as the text `${NAME}` | Only Tiller's own variables were moved to `env`. Templates now read variables |

@@ -105,7 +105,9 @@ class TaskInputsTest {
       var tasks = cli.readJson("task", "list", "--job=own").valueStream().toList();
       assertThat(tasks).hasSize(2);
       for (var task : tasks) {
-        waitForOutput(task.get("id").asString(), "it's #1@dc1 %s:own %s\n".formatted(task.get("slot").asString(), secretValue));
+        waitForOutput(
+            task.get("id").asString(),
+            "it's #1@dc1 %s:own %s\n".formatted(task.get("slot").asString(), secretValue));
       }
     }
   }

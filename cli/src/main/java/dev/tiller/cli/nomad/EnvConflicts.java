@@ -3,10 +3,14 @@ package dev.tiller.cli.nomad;
 import dev.tiller.cli.nomad.syntax.Block;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** An env file applies to one task in Nomad, and overrides the env of all commands in Tiller. */
 final class EnvConflicts {
+  private static final Pattern ASSIGNMENT =
+      Pattern.compile("\\s*(?:export\\s+)?([\\w.-]+)\\s*=\\s*([\"']?)(.*?)\\2\\s*");
+
   private record Variable(String taskName, String name, String value, int line) {
     boolean conflictsWith(Variable other) {
       return name.equals(other.name)
@@ -20,7 +24,7 @@ final class EnvConflicts {
 
   void addFile(Block task, String text, int line) {
     text.lines()
-        .map(FileConverter.ASSIGNMENT::matcher)
+        .map(ASSIGNMENT::matcher)
         .filter(match -> match.matches())
         .forEach(match ->
             fileVariables.add(new Variable(task.getLabel(), match.group(1), match.group(3), line)));

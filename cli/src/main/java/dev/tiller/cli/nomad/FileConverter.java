@@ -1,18 +1,11 @@
 package dev.tiller.cli.nomad;
 
 import dev.tiller.cli.nomad.syntax.Block;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Converts one task's templates and artifacts.
- *
- * @param command the job, or the init command or sidecar, that stands for the task
- */
+/** Converts one task's templates and artifacts. */
 record FileConverter(
     NomadGroup group,
     Block task,
@@ -20,12 +13,8 @@ record FileConverter(
     MountConverter mounts,
     Map<String, ServiceAddress> services,
     ObjectNode output,
-    ObjectNode command,
     EnvConflicts envConflicts,
     Findings findings) {
-  static final Pattern ASSIGNMENT =
-      Pattern.compile("\\s*(?:export\\s+)?([\\w.-]+)\\s*=\\s*([\"']?)(.*?)\\2\\s*");
-
   void convertFiles() {
     task.listBlocks("artifact").forEach(this::convertArtifact);
     task.listBlocks("template").forEach(this::convertTemplate);
@@ -89,12 +78,11 @@ record FileConverter(
     boolean isEnv = template.isTrue("env");
     ObjectNode file = output.objectNode().put("path", path);
     var converter = new TemplateConverter(template, variables, services, findings);
-    String text = converter.convertText(data, isEnv);
+    String text = converter.convertText(data);
     if (text == null) {
       file.put("content", data);
     } else {
       variables.noteScript(text, template.getLine("data"));
-      text = isEnv ? moveRuntimeVariables(text, template.getLine("data")) : text;
       file.put(converter.hasTags() ? "template" : "content", text);
     }
     convertChangeMode(template, file);
@@ -123,23 +111,6 @@ record FileConverter(
           "a second file at %s: a task's commands share their files",
           file.get("path").asString());
     }
-  }
-
-  /** The servers render a template for the whole job, so only env can hold a task's own values. */
-  private String moveRuntimeVariables(String text, int line) {
-    List<String> remainingLines = new ArrayList<>();
-    for (String textLine : text.split("\n", -1)) {
-      Matcher assignment = ASSIGNMENT.matcher(textLine);
-      if (!textLine.contains("${TILLER_") || textLine.stripLeading().startsWith("#")) {
-        remainingLines.add(textLine);
-      } else if (assignment.matches() && !textLine.contains("{{")) {
-        command.withObjectProperty("env").put(assignment.group(1), assignment.group(3));
-      } else {
-        findings.addUnsupported(
-            line, "%s mixes a value of the task with a template's", textLine.strip());
-      }
-    }
-    return String.join("\n", remainingLines);
   }
 
   private void convertChangeMode(Block template, ObjectNode file) {

@@ -103,8 +103,7 @@ final class GroupConverter {
     }
     var mounts = new MountConverter(group, task, variables, output, findings);
     mounts.convertMounts();
-    new FileConverter(
-            group, task, variables, mounts, services, output, command, envConflicts, findings)
+    new FileConverter(group, task, variables, mounts, services, output, envConflicts, findings)
         .convertFiles();
     variables.getScriptVariables().forEach(command.withObjectProperty("env")::put);
     envConflicts.addEnv(task, command.get("env"));

@@ -6,20 +6,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The ports of a group and of its tasks. */
 final class GroupPorts {
   private static final int FIRST_UNPRIVILEGED_PORT = 1024;
-  private static final int FIRST_CHOSEN_PORT = 18_000;
 
   /** 0 stands for an absent number. */
   private record Port(int staticPort, int taskPort) {}
 
   private final Map<String, Port> portsByName = new LinkedHashMap<>();
-  private final boolean mapsPorts;
 
   GroupPorts(NomadGroup group, Findings findings) {
     List<Block> networks = new ArrayList<>(group.group().listBlocks("network"));
@@ -43,7 +40,7 @@ final class GroupPorts {
             mode);
       }
     }
-    mapsPorts = !usesHostNetwork;
+    boolean mapsPorts = !usesHostNetwork;
     for (Block network : networks) {
       String mode = network.getText("mode", "host");
       if (!List.of("host", "bridge").contains(mode)) {
@@ -83,29 +80,16 @@ final class GroupPorts {
       return toName(labelOrNumber);
     }
     return portsByName.keySet().stream()
-        .filter(name -> labelOrNumber.equals(findFixedNumber(name, /* isInTask= */ true)))
+        .filter(name -> labelOrNumber.equals(findFixedNumber(name)))
         .findFirst()
         .orElse(null);
   }
 
-  /** Returns the port's number in the task or on the worker, or null if Tiller chooses it. */
-  @Nullable String findFixedNumber(String name, boolean isInTask) {
+  /** Returns the port's number in the task, or null if Tiller chooses it. */
+  private @Nullable String findFixedNumber(String name) {
     Port port = portsByName.getOrDefault(name, new Port(0, 0));
-    int number = isInTask && port.taskPort != 0 ? port.taskPort : port.staticPort;
+    int number = port.taskPort != 0 ? port.taskPort : port.staticPort;
     return number == 0 ? null : Integer.toString(number);
-  }
-
-  /** Gives a container's dynamic port a fixed number inside the task, if that is possible. */
-  @Nullable String fixTaskNumber(String name) {
-    if (mapsPorts && findFixedNumber(name, /* isInTask= */ true) == null) {
-      int number =
-          IntStream.iterate(FIRST_CHOSEN_PORT, previous -> previous + 1)
-              .filter(candidate -> findName(Integer.toString(candidate)) == null)
-              .findFirst()
-              .orElseThrow();
-      portsByName.put(name, new Port(0, number));
-    }
-    return findFixedNumber(name, /* isInTask= */ true);
   }
 
   void writePorts(ObjectNode resources) {

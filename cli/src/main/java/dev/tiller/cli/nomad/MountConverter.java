@@ -40,14 +40,15 @@ final class MountConverter {
     int line = config.getLine("volumes");
     for (String volume : config.listTexts("volumes")) {
       List<String> parts = Splitter.on(':').splitToList(resolveDirectories(volume, line));
+      boolean isReadOnly =
+          parts.size() > 2 && Splitter.on(',').splitToList(parts.get(2)).contains("ro");
       if (parts.size() < 2) {
         findings.addNote(
             line, "the volume %s is a directory of the container's file system", volume);
       } else if (hasNamedVolumes && !parts.getFirst().contains("/")) {
-        addSlotVolume(parts.get(0), parts.get(1), line);
+        addSlotVolume(parts.get(0), parts.get(1), isReadOnly, line);
       } else {
-        addBinding(
-            parts.get(0), parts.get(1), parts.size() > 2 && parts.get(2).contains("ro"), line);
+        addBinding(parts.get(0), parts.get(1), isReadOnly, line);
       }
     }
     config.listBlocks("mount").forEach(this::convertMount);
@@ -80,9 +81,9 @@ final class MountConverter {
     boolean isMountReadOnly = mount.isTrue("read_only");
     boolean isReadOnly = volume.isTrue("read_only") || isMountReadOnly;
     if (volume.isTrue("per_alloc")) {
-      addSlotVolume(source, path, mount.getLine());
+      addSlotVolume(source, path, isReadOnly, mount.getLine());
     } else {
-      addVolume("host_volume", source, path, isReadOnly);
+      addVolume("host_volume", source, path, isReadOnly, mount.getLine());
       findings.addNote(
           volume.getLine(),
           "start the workers with --host-volume %s=PATH",
@@ -104,7 +105,7 @@ final class MountConverter {
     if (type.equals("bind")) {
       addBinding(source, target, isReadOnly, line);
     } else if (type.equals("volume") && !source.isEmpty()) {
-      addSlotVolume(source, target, line);
+      addSlotVolume(source, target, isReadOnly, line);
     } else {
       mount.markRead();
       findings.addNote(line, "%s is a directory of the container's file system", target);
@@ -118,29 +119,47 @@ final class MountConverter {
       findings.addUnsupported(line, "%s: Tiller's containers do not run under a daemon", source);
     } else {
       String name = source.equals("/") ? "root" : NomadGroup.toName(source);
-      addVolume("host_volume", name, target, isReadOnly);
+      addVolume("host_volume", name, target, isReadOnly, line);
       findings.addNote(line, "start the workers with --host-volume %s=%s", name, source);
     }
   }
 
-  private void addSlotVolume(String name, String path, int line) {
-    addVolume("name", name, path, /* isReadOnly= */ false);
+  private void addSlotVolume(String name, String path, boolean isReadOnly, int line) {
+    boolean hasWriter =
+        output
+            .path("volumes")
+            .valueStream()
+            .anyMatch(other -> other.path("name").asString("").equals(NomadGroup.toName(name)));
+    if (isReadOnly && !hasWriter) {
+      findings.addUnsupported(
+          line,
+          "the read-only volume at %s: a slot's volume starts empty and is writable; use a host volume",
+          path);
+      return;
+    }
+    addVolume("name", name, path, /* isReadOnly= */ false, line);
     findings.addNote(
         line, "each slot gets a new, writable volume at %s, which keeps it on its worker", path);
   }
 
-  private void addVolume(String field, String name, String path, boolean isReadOnly) {
+  private void addVolume(String field, String name, String path, boolean isReadOnly, int line) {
     ObjectNode volume =
         output
             .objectNode()
             .put(field, NomadGroup.toName(name))
             .put("path", Path.of(path).normalize().toString());
-    // The commands of a Tiller task share their mounts.
-    if (output
-        .path("volumes")
-        .valueStream()
-        .noneMatch(other -> isSameMount(other, volume, field))) {
+    JsonNode sameMount =
+        output
+            .path("volumes")
+            .valueStream()
+            .filter(other -> isSameMount(other, volume, field))
+            .findAny()
+            .orElse(null);
+    if (sameMount == null) {
       output.withArrayProperty("volumes").add(isReadOnly ? volume.put("read_only", true) : volume);
+    } else if (sameMount.has("read_only") != isReadOnly) {
+      ((ObjectNode) sameMount).remove("read_only");
+      findings.addNote(line, "%s is writable for all commands, which share their mounts", path);
     }
   }
 

@@ -14,7 +14,7 @@ final class TaskDirectories {
 
   /** Adds an empty file to each of Nomad's directories that {@code job} refers to and lacks. */
   static void addPlaceholderFiles(ObjectNode job) {
-    if (containsMatch(job, Pattern.compile("(TILLER_TASK_DIR}|/task)/alloc\\b"))) {
+    if (containsMatch(job, Pattern.compile("(TILLER_TASK_DIR\\W{1,2}|/task)/alloc\\b"))) {
       SHARED_DIRECTORIES.forEach(directory -> addPlaceholderFile(job, directory));
     }
     boolean isContainer = job.has("image");
@@ -22,7 +22,7 @@ final class TaskDirectories {
       String reference =
           isContainer
               ? "(?<![\\w./}-])/" + name + "\\b"
-              : "TILLER_TASK_DIR}/" + name + "\\b|(?<![\\w./-])(\\./)?" + name + "/";
+              : "TILLER_TASK_DIR\\W{1,2}/" + name + "\\b|(?<![\\w./-])(\\./)?" + name + "/";
       if (containsMatch(job, Pattern.compile(reference))) {
         addPlaceholderFile(job, isContainer ? "/" + name : name);
       }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -111,24 +112,29 @@ final class TaskVariables {
     return key.replaceAll("\\W", "_");
   }
 
-  /** Returns the value of {@code name} if it is the same for every task, or else null. */
-  @Nullable String findConstant(String name) {
-    Matcher port = PORT_VARIABLE.matcher(name);
-    String portName =
-        port.matches() && port.group(2).equals("PORT") ? ports.findName(port.group(3)) : null;
-    if (portName != null) {
-      return "HOST_".equals(port.group(1))
-          ? ports.findFixedNumber(portName, /* isInTask= */ false)
-          : ports.fixTaskNumber(portName);
-    }
+  /**
+   * Returns what a template gets for {@code name}, with each variable that only the worker knows as
+   * {@code formatReference} writes it. Returns null if that has no equivalent.
+   */
+  @Nullable String findTemplateValue(String name, UnaryOperator<String> formatReference) {
     String own = getEnv().get(name);
     String value = own == null ? findValue(name) : translate(own, task.getLine());
-    // Such a task's directory is fixed, or else its working directory.
-    value =
-        value == null
-            ? null
-            : value.replace("${TILLER_TASK_DIR}", NomadGroup.isContainer(task) ? "/task" : ".");
-    return value == null || value.contains("${") ? null : value;
+    if (value == null) {
+      return null;
+    }
+    // A template gets the main command's directory, which may be no container.
+    value = NomadGroup.isContainer(task) ? value.replace("${TILLER_TASK_DIR}", "/task") : value;
+    boolean isDefined =
+        REFERENCE
+            .matcher(value)
+            .results()
+            .map(match -> match.group(1))
+            .allMatch(other -> other.startsWith("TILLER_") || findParameter(other) != null);
+    return isDefined
+        ? REFERENCE
+            .matcher(value)
+            .replaceAll(match -> Matcher.quoteReplacement(formatReference.apply(match.group(1))))
+        : null;
   }
 
   /** Returns null for a name that is not Nomad's, or has no equivalent. */
@@ -157,7 +163,7 @@ final class TaskVariables {
       case "NOMAD_DC", "node.datacenter" ->
           datacenters.size() == 1 && !datacenters.getFirst().contains("*")
               ? datacenters.getFirst()
-              : null;
+              : "${TILLER_DATACENTER}";
       case "attr.unique.network.ip-address", "attr.unique.platform.aws.local-ipv4" -> ADDRESS;
       case "attr.unique.hostname", "node.unique.name", "node.unique.id" -> "${TILLER_WORKER}";
       case "attr.kernel.name" -> "linux";
@@ -180,14 +186,20 @@ final class TaskVariables {
     };
   }
 
-  private @Nullable String findMetaValue(String suffix) {
+  private @Nullable String findParameter(String name) {
     Block parameters = group.job().getBlock("parameterized");
-    for (String field : List.of("meta_required", "meta_optional")) {
-      for (String key : parameters.listTexts(field)) {
-        if (toParameterName(key).equalsIgnoreCase(toParameterName(suffix))) {
-          return "${" + toParameterName(key) + "}";
-        }
-      }
+    return Stream.of("meta_required", "meta_optional")
+        .flatMap(field -> parameters.listTexts(field).stream())
+        .map(TaskVariables::toParameterName)
+        .filter(toParameterName(name)::equalsIgnoreCase)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String findMetaValue(String suffix) {
+    String parameter = findParameter(suffix);
+    if (parameter != null) {
+      return "${" + parameter + "}";
     }
     return getMeta().entrySet().stream()
         .filter(entry -> toParameterName(entry.getKey()).equalsIgnoreCase(toParameterName(suffix)))

@@ -52,7 +52,6 @@ final class TemplateConverter {
   private final StringBuilder output = new StringBuilder();
   private final Deque<Scope> scopes = new ArrayDeque<>();
   private final Map<String, Value> bindings = new HashMap<>();
-  private boolean allowsRuntimeValues;
   private int line;
 
   private final List<Rule> rules =
@@ -93,13 +92,8 @@ final class TemplateConverter {
     this.findings = findings;
   }
 
-  /**
-   * Returns null, and reports why, if {@code text} has an action without an equivalent.
-   *
-   * @param allowsRuntimeValues whether the result may refer to Tiller's variables
-   */
-  @Nullable String convertText(String text, boolean allowsRuntimeValues) {
-    this.allowsRuntimeValues = allowsRuntimeValues;
+  /** Returns null, and reports why, if {@code text} has an action without an equivalent. */
+  @Nullable String convertText(String text) {
     Matcher action =
         Pattern.compile(
                 "(?s)%s(-\\s)?((?:\\s*`[^`]*`|\\s*\"[^\"\\\\]*\")?+.*?)(\\s-)?%s"
@@ -238,8 +232,7 @@ final class TemplateConverter {
   }
 
   private @Nullable Value findVariable(String name) {
-    String value = allowsRuntimeValues ? variables.findValue(name) : null;
-    value = value != null ? value : variables.findConstant(name);
+    String value = variables.findTemplateValue(name, variable -> formatTag("env." + variable));
     return value == null ? null : new Text(value);
   }
 

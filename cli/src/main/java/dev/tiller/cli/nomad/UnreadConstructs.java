@@ -48,6 +48,10 @@ final class UnreadConstructs {
         "service.canary_meta",
         "service.cluster",
         "service.kind",
+        "service.weights",
+        "service.tagged_addresses",
+        "service.identity",
+        "check.notes",
         "check.address_mode",
         "check.initial_status",
         "check.on_update",
@@ -80,11 +84,19 @@ final class UnreadConstructs {
         "template.err_missing_key",
         "template.vault_grace");
     addHarmless("the task's user owns its files", "template.uid", "template.gid", "artifact.chown");
-    addHarmless("a spread is even, and there is one", "spread.weight");
+    addHarmless("a spread is even, and there is one", "spread.weight", "spread.target");
+    addHarmless("/dev/shm is limited only by the task's memory", "config.shm_size");
+    addHarmless("Tiller runs no image's HEALTHCHECK", "config.healthchecks");
+    addHarmless("no task mounts it", "group.volume");
+    addHarmless("templates and discovery need no Consul", "group.consul", "task.consul");
+    addHarmless("a task's lease decides when it stops and is replaced", "disconnect.reconcile");
     addAdvice(
         "store the values with `tiller secret put`", "job.vault", "group.vault", "task.vault");
     addAdvice("Tiller has no service mesh", "service.connect");
     addAdvice("containers are unprivileged; see cap_add", "config.privileged");
+    addAdvice(
+        "a container starts in its image's directory; use a script that changes it",
+        "config.work_dir");
     addAdvice("pass the data as a parameter", "task.dispatch_payload");
     addAdvice(
         "containers use the worker's resolver",

@@ -94,6 +94,35 @@ class GroupImportTest {
   }
 
   @Test
+  void envFileReadsAParameterAndTheDatacenter() {
+    Conversion conversion =
+        convertGroup(
+            "type = \"batch\"\nparameterized { meta_required = [\"day\"] }",
+            formatTask(
+                "t",
+                formatEnvFile("local/a", "KEY={{ env `NOMAD_DC` }}/{{ env `NOMAD_META_day` }}")));
+
+    assertThat(listMessages(conversion, Finding.Kind.UNSUPPORTED)).isEmpty();
+    assertThat(readJob(conversion).files().getFirst().template())
+        .isEqualTo("KEY={{env.TILLER_DATACENTER}}/{{env.day}}");
+  }
+
+  @Test
+  void volumeThatOneTaskWritesIsWritable() {
+    String mount = "volume_mount {\nvolume = \"v\"\ndestination = \"/v\"\nread_only = %s\n}";
+    Conversion conversion =
+        convertGroup(
+            "",
+            "volume \"v\" {}\n"
+                + formatTask("reader", mount.formatted(true))
+                + formatTask("writer", mount.formatted(false)));
+
+    assertThat(conversion.yaml()).contains("host_volume").doesNotContain("read_only");
+    assertThat(listMessages(conversion, Finding.Kind.NOTE))
+        .anyMatch(message -> message.contains("/v is writable"));
+  }
+
+  @Test
   void unrelatedPathAddsNoFile() {
     Conversion conversion = convertGroup("", formatTask("t", "env { BIN = \"/usr/local/bin\" }"));
 

@@ -128,18 +128,23 @@ class NomadImporterTest {
     assertThat(web.init()).extracting(JobDefinition.Command::name).containsExactly("migrate");
     assertThat(web.args().getFirst())
         .isEqualTo("--admin=${TILLER_WORKER_ADDRESS}:${TILLER_HOST_PORT_ADMIN_UI}");
-    assertThat(web.env()).containsEntry("ADVERTISE", "${TILLER_WORKER_ADDRESS}");
+    assertThat(web.files())
+        .anyMatch(file ->
+            String.valueOf(file.template())
+                .contains("ADVERTISE=\"{{env.TILLER_WORKER_ADDRESS}}\""));
     assertThat(web.files().getFirst().path()).isEqualTo("/etc/nginx/conf.d/upstream.conf");
     var tile = Map.of("address", "10.0.0.1", "ports", Map.of("grpc", 9090));
     assertThat(renderTemplate(web.files().getFirst().template(), "maps-tiles", List.of(tile)))
-        .isEqualTo("upstream tiles {\n  server 10.0.0.1:9090;\n}\nlisten 18000;\n");
+        .isEqualTo("upstream tiles {\n  server 10.0.0.1:9090;\n}\nlisten 20001;\n");
     assertThat(jobs.getLast().env()).containsEntry("NOMAD_PORT_grpc", "${TILLER_PORT_GRPC}");
   }
 
   private static String renderTemplate(String template, String jobName, List<?> tasks) {
     return Mustache.compiler()
         .compile(template)
-        .execute(Map.of("services", Map.of(jobName, tasks)));
+        .execute(
+            Map.of(
+                "services", Map.of(jobName, tasks), "env", Map.of("TILLER_PORT_ADMIN_UI", 20001)));
   }
 
   @ParameterizedTest
@@ -173,6 +178,7 @@ class NomadImporterTest {
       delimiter = '~',
       textBlock =
           """
+          config { mount { source = "v" target = "/v" readonly = true } } ~ read-only volume at /v
           vault { policies = ["a"] } ~ task.vault
           config { privileged = true } ~ config.privileged
           config { invented_next_year = 1 } ~ config.invented_next_year

@@ -2,8 +2,8 @@ package dev.tiller.server.jobspec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.jobfile.JobFileEntry;
 import dev.tiller.client.jobfile.JobFileReader;
