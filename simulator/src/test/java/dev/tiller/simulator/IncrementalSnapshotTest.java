@@ -122,7 +122,8 @@ class IncrementalSnapshotTest extends DirectedTest {
   @Test
   void powerLossAtAnyStepOfASnapshotLeavesAValidOne() {
     Server server = getFollower();
-    for (int operationCount = 1; operationCount < 40; operationCount++) {
+    List<Boolean> rewriteOutcomes = new ArrayList<>();
+    for (int operationCount = 1; operationCount < 60; operationCount++) {
       takeSnapshot(server);
       // Even counts interrupt an append, and odd ones the rewrite after a deletion.
       if (operationCount % 2 == 1) {
@@ -136,8 +137,15 @@ class IncrementalSnapshotTest extends DirectedTest {
       server.disk.interruptOperation((operationCount + 1) / 2, server::losePower);
       server.getLog().requestSnapshot();
       cluster.runUntil("the power loss", 20 * SECOND, () -> !server.isUp());
-      assertThat(restartAndReadParts(server)).isNotEmpty();
+      List<SnapshotPart> parts = restartAndReadParts(server);
+      assertThat(parts).isNotEmpty();
+      if (operationCount % 2 == 1) {
+        rewriteOutcomes.add(parts.size() == 1);
+      }
     }
+    assertThat(rewriteOutcomes)
+        .as("whether one part had replaced the others, at each power loss during a rewrite")
+        .contains(false, true);
   }
 
   @Test

@@ -57,6 +57,15 @@ class HeapSizerTest {
   }
 
   @Test
+  void markingIntervalIsAttributedToTheHeapSizeBeforeItsGrowth() {
+    int preferredCount = HeapSizer.PREFERRED_CHECKS_PER_CYCLE;
+    runCycle(preferredCount, 3 * GIB);
+    runCycle(preferredCount / 4, 3 * GIB);
+
+    assertThat(runCycle(preferredCount / 4, 6 * GIB)).isEqualTo(20);
+  }
+
+  @Test
   void markingGrowsNoHeapBeyondHalfOfItsLimit() {
     runCycle(10, 12 * GIB);
 
