@@ -87,6 +87,10 @@ public final class TillerServer implements AutoCloseable {
   private static final Duration TICK_INTERVAL = Duration.ofNanos(Timeouts.TICK_NANOS);
 
   // Not static, so that logging can initialize while the configuration is parsed.
+  /** Signatures take at most a quarter of the cores. A thread starts only with the first JWTs. */
+  private static final int SIGNING_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
   private final Logger logger = LoggerFactory.getLogger(TillerServer.class);
   private final ServerConfig config;
   private final ServerHooks hooks;
@@ -100,6 +104,19 @@ public final class TillerServer implements AutoCloseable {
           Thread.ofPlatform().name("heap").daemon().factory());
   private final ComponentThread inputThread =
       new ComponentThread("inputs", (_, error) -> handleFailure("inputs thread", error));
+  private final ExecutorService signingExecutor =
+      new ThreadPoolExecutor(
+          SIGNING_THREAD_COUNT,
+          SIGNING_THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform()
+              .name("signer-", 0)
+              .daemon()
+              .uncaughtExceptionHandler((_, error) -> handleFailure("signer thread", error))
+              .factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
   // An interrupt would fail the write in progress, so this is no ComponentThread.
   private final ExecutorService fileExecutor =
       new ThreadPoolExecutor(
@@ -274,7 +291,7 @@ public final class TillerServer implements AutoCloseable {
     phases.endPhase(Phase.FILES);
     pollStartupPhases();
     var keyFile = new SecretsKeyFile(config.serverId(), config.getSecretsKeyFile());
-    var inputs = new InputService(inputThread, node, keyFile);
+    var inputs = new InputService(inputThread, signingExecutor, node, keyFile);
     node.setStateListener(inputs::onStateChanged);
     inputThread.start();
     var workerTrust = new WorkerTrust(credentials::getAuthorities);
@@ -342,6 +359,7 @@ public final class TillerServer implements AutoCloseable {
     heapTimer.shutdownNow();
     threads.values().forEach(ComponentThread::stop);
     inputThread.stop();
+    signingExecutor.shutdown();
     network.close();
     metrics.close();
     fileExecutor.shutdown();

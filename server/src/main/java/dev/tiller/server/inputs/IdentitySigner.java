@@ -1,5 +1,6 @@
 package dev.tiller.server.inputs;
 
+import com.google.common.hash.Hashing;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -18,6 +19,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;
 import java.text.ParseException;
 import java.time.Instant;
@@ -27,50 +29,34 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Signs the JWTs of tasks. Confined to one thread. */
+/** Signs the JWTs of tasks. Thread-safe. */
 final class IdentitySigner {
   /** A verifier whose clock is behind by this much accepts a new JWT. */
   private static final int CLOCK_SKEW_MILLIS = 30_000;
 
   private static final int ERROR_RETRY_MILLIS = 1000;
 
-  /** What a signer needs to know of its server. */
-  interface Environment {
-    long readWallMillis();
-
-    /** Returns false if the task's lease may have ended, or this server's state may be stale. */
-    boolean isLeased(ClusterState state, Task task);
-  }
-
   private record OpenedKey(JWSHeader header, JWSSigner signer) {}
 
-  private final SecretCache secrets;
-  private final Environment environment;
+  private final SecretsKeyFile keyFile;
   private @Nullable OpenedKey openedKey;
 
-  IdentitySigner(SecretCache secrets, Environment environment) {
-    this.secrets = secrets;
-    this.environment = environment;
+  IdentitySigner(SecretsKeyFile keyFile) {
+    this.keyFile = keyFile;
   }
 
-  long readWallMillis() {
-    return environment.readWallMillis();
+  /** Returns the {@link TaskIdentity#origin} of JWTs that are signed at {@code nowMillis}. */
+  static long computeOrigin(ClusterState state, long nowMillis) {
+    SigningKey key = SigningKeys.findSigningKey(state.getClusterInfo(), nowMillis);
+    return key == null
+        ? 0
+        : Hashing.farmHashFingerprint64()
+            .hashUnencodedChars(key.getId() + state.getClusterInfo().getIdentityIssuer())
+            .asLong();
   }
 
-  /** Returns the {@link TaskIdentity#origin} that new JWTs have. */
-  String getOrigin(ClusterState state) {
-    SigningKey key = SigningKeys.findSigningKey(state.getClusterInfo(), readWallMillis());
-    return key == null ? "" : key.getId() + state.getClusterInfo().getIdentityIssuer();
-  }
-
-  boolean isLeased(ClusterState state, Task task) {
-    return environment.isLeased(state, task);
-  }
-
-  TaskIdentity signTokens(
-      ClusterState state, AssignedSlot assigned, Task task, TaskTemplate template) {
-    long nowMillis = readWallMillis();
-    String origin = getOrigin(state);
+  TaskIdentity signTokens(ClusterState state, AssignedSlot assigned, Task task, TaskTemplate template, long nowMillis) {
+    long origin = computeOrigin(state, nowMillis);
     SigningKey key = SigningKeys.findSigningKey(state.getClusterInfo(), nowMillis);
     if (key == null) {
       String error =
@@ -82,7 +68,7 @@ final class IdentitySigner {
     long renewAtMillis = Long.MAX_VALUE;
     try {
       OpenedKey opened = openKey(key);
-      for (InlineFile file : template.getFilesList()) {
+      for (InlineFile file : state.unpackTemplate(template).getFilesList()) {
         if (file.hasIdentity()) {
           int ttlMillis = file.getIdentity().getTtlMs();
           claims
@@ -122,9 +108,9 @@ final class IdentitySigner {
     return Date.from(Instant.ofEpochMilli(millis));
   }
 
-  private OpenedKey openKey(SigningKey key) throws IOException, ParseException, JOSEException {
+  private synchronized OpenedKey openKey(SigningKey key) throws IOException, ParseException, JOSEException {
     if (openedKey == null || !openedKey.header.getKeyID().equals(key.getId())) {
-      JWK jwk = JWK.parse(secrets.getValue(key.getPrivateJwk()).toStringUtf8());
+      JWK jwk = JWK.parse(keyFile.decryptSecret(key.getPrivateJwk()));
       JWSAlgorithm algorithm = JWSAlgorithm.parse(jwk.getAlgorithm().getName());
       openedKey =
           new OpenedKey(

@@ -230,12 +230,15 @@ final class InputRenderer {
     }
 
     void addIdentity(InlineFile file, TaskIdentity identity) {
+      if (identity.isOnWorkerOnly()) {
+        return;
+      }
       String token = identity.tokensByPath().get(file.getPath());
       if (token == null) {
         throw new IllegalArgumentException(identity.error());
       }
       digest.putUnencodedChars(token);
-      inputs.addFiles(file.toBuilder().setContent(token));
+      inputs.addFiles(file.toBuilder().setContent(token)).setIdentityStamp(identity.toStamp());
     }
 
     private void addSourceDigest(String key, ByteString sourceDigest) {
@@ -269,7 +272,7 @@ final class InputRenderer {
 
     Rendering buildRendering() {
       if (isExceeded()) {
-        inputs.clearFiles().clearEnv().clearRegistryAuth().clearSecretValues();
+        inputs.clearFiles().clearEnv().clearRegistryAuth().clearSecretValues().clearIdentityStamp();
       } else {
         templateSecrets.values().forEach(inputs::addSecretValuesBytes);
       }

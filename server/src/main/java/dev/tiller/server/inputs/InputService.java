@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
+import dev.tiller.protocol.wire.IdentityStamp;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.node.ServerNode;
@@ -30,7 +31,7 @@ public final class InputService {
 
   /** {@code position} and {@code baseDigests} are the worker's, as of its latest request. */
   private record Request(
-      Set<Long> taskIds, HistoryPosition position, Map<Long, ByteString> baseDigests) {}
+      Set<Long> taskIds, HistoryPosition position, Map<Long, ByteString> baseDigests, Map<Long, IdentityStamp> identityStamps) {}
 
   private final Executor executor;
   private final ServerNode node;
@@ -46,7 +47,8 @@ public final class InputService {
   /** A request stays here until this server's state has reached its position and its task. */
   private final Map<InputConnection, Request> pendingRequests = new ConcurrentHashMap<>();
 
-  public InputService(Executor executor, ServerNode node, SecretsKeyFile keyFile) {
+  /** {@code signingExecutor} signs JWTs, and may have several threads. */
+  public InputService(Executor executor, Executor signingExecutor, ServerNode node, SecretsKeyFile keyFile) {
     this.executor = executor;
     this.node = node;
     this.staleTasks = new StaleTasks(node);
@@ -55,6 +57,7 @@ public final class InputService {
     this.subscriptions =
         new InputSubscriptions(
             this::executeAndSend,
+ signingExecutor,
             node.getShares(),
             keyFile,
             leases,
@@ -77,10 +80,15 @@ public final class InputService {
         connection,
         (_, pending) -> {
           Set<Long> taskIds = pending == null ? new HashSet<>() : pending.taskIds();
+          Map<Long, IdentityStamp> stamps =
+              pending == null ? new HashMap<>() : pending.identityStamps();
           if (taskIds.size() < MAX_PENDING_TASK_COUNT) {
-            taskIds.addAll(request.getTaskIdsList());
+            for (long taskId : request.getTaskIdsList()) {
+              taskIds.add(taskId);
+              stamps.compute(taskId, (_, _) -> request.getIdentityStampsOrDefault(taskId, null));
+            }
           }
-          return new Request(taskIds, request.getPosition(), request.getBaseDigestsMap());
+          return new Request(taskIds, request.getPosition(), request.getBaseDigestsMap(), stamps);
         });
     request
         .getStaleTaskIdsList()
@@ -136,16 +144,19 @@ public final class InputService {
     for (InputConnection connection : pendingRequests.keySet()) {
       List<Long> reachedIds = new ArrayList<>();
       Map<Long, ByteString> baseDigests = new HashMap<>();
+      Map<Long, IdentityStamp> stamps = new HashMap<>();
       pendingRequests.computeIfPresent(
           connection,
           (_, request) -> {
             if (Histories.containsPosition(state, request.position())) {
               request.taskIds().removeIf(id -> id <= state.getLastTaskId() && reachedIds.add(id));
               baseDigests.putAll(request.baseDigests());
+              stamps.putAll(request.identityStamps());
+              request.identityStamps().keySet().retainAll(request.taskIds());
             }
             return request.taskIds().isEmpty() ? null : request;
           });
-      subscriptions.addTasks(state, connection, reachedIds, baseDigests);
+      subscriptions.addTasks(state, connection, reachedIds, baseDigests, stamps);
       sendTask.scheduleRun();
     }
   }

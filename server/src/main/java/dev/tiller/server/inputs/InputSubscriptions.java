@@ -15,6 +15,7 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SecretStore;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.IdentityStamp;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.admission.ShareContext;
 import dev.tiller.server.inputs.InputRenderer.Rendering;
@@ -23,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -61,8 +64,7 @@ final class InputSubscriptions {
   private static final long KEY_RETRY_NANOS = 1_000_000_000;
   private static final long SWEEP_INTERVAL_NANOS = 5_000_000_000L;
 
-  /** A signature takes as long as rendering and sending this many bytes. */
-  private static final int BYTES_PER_SIGNATURE = 32 << 10;
+  private static final int SWEPT_GROUPS_PER_STEP = 64;
 
   /** {@code taskId} is 0, unless each task has its own inputs because they hold its identity. */
   private record Revision(String jobName, long revision, long taskId) {}
@@ -83,12 +85,16 @@ final class InputSubscriptions {
     final SequencedSet<Subscription> outdated = new LinkedHashSet<>(0);
     boolean invalidated;
     long nextUpdateNanos;
-    TaskIdentity identity = TaskIdentity.NONE;
+    IdentityScheduler.@Nullable Entry identityEntry;
 
     Group(Revision revision, long nowNanos) {
       this.revision = revision;
       this.namespace = Namespaces.getNamespace(revision.jobName());
       this.nextUpdateNanos = nowNanos;
+    }
+
+    TaskIdentity getIdentity() {
+      return identityEntry == null ? TaskIdentity.NONE : identityEntry.getIdentity();
     }
   }
 
@@ -101,8 +107,6 @@ final class InputSubscriptions {
     // Of the inputs that the worker had at its request, until that is answered.
     @Nullable HashCode baseDigest;
 
-    // By path, the hash codes of the contents that the last message omitted.
-
     Subscription(Group group, InputConnection connection) {
       this.group = group;
       this.connection = connection;
@@ -114,10 +118,18 @@ final class InputSubscriptions {
   private final DeltaEncoder deltaEncoder = new DeltaEncoder();
   private final SecretCache secrets;
   private final InputRenderer renderer;
-  private final IdentitySigner signer;
+  private final IdentityScheduler identities;
   private final SendQueue<Subscription> smallQueue;
   private final SendQueue<Subscription> largeQueue;
   private final Map<Revision, Group> groups = new HashMap<>();
+
+  // There can be a group for each task, so the timer visits only these subsets.
+  private final Set<Group> groupsWithSources = new LinkedHashSet<>();
+  private final Set<Group> groupsWithUpdates = new LinkedHashSet<>();
+
+  /** What the sweep in progress has yet to visit. */
+  private final Queue<Group> unsweptGroups = new ArrayDeque<>();
+
   private final Cache<Group, Rendering> renderings =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -125,6 +137,10 @@ final class InputSubscriptions {
           .<Group, Rendering>weigher((_, rendering) -> weighRendering(rendering))
           .build();
   private final Set<InputConnection> closedConnections = new HashSet<>();
+
+  /** Those that were closed before the sweep in progress began. */
+  private List<InputConnection> sweptConnections = List.of();
+
   private ClusterState state = ClusterState.EMPTY;
   private long nowNanos;
   private long sweptNanos;
@@ -133,13 +149,14 @@ final class InputSubscriptions {
   /** After each task that it gives to {@code executor}, {@link #sendInputs} may have work. */
   InputSubscriptions(
       Executor executor,
+      Executor signingExecutor,
       ShareContext shares,
       SecretsKeyFile keyFile,
-      IdentitySigner.Environment environment,
+      IdentityScheduler.Environment environment,
       long nowNanos) {
     this.secrets = new SecretCache(keyFile);
     this.renderer = new InputRenderer(secrets, services, exports);
-    this.signer = new IdentitySigner(secrets, environment);
+    this.identities = new IdentityScheduler(executor, signingExecutor, shares, new IdentitySigner(keyFile), environment);
     this.smallQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_SMALL_BYTES, nowNanos);
     this.largeQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_LARGE_BYTES, nowNanos);
     this.nowNanos = nowNanos;
@@ -152,7 +169,7 @@ final class InputSubscriptions {
       ClusterState newState,
       InputConnection connection,
       List<Long> taskIds,
-      Map<Long, ByteString> baseDigests) {
+      Map<Long, ByteString> baseDigests, Map<Long, IdentityStamp> identityStamps) {
     advanceState(newState);
     for (long taskId : taskIds) {
       AssignedSlot assigned = findSlot(connection, taskId);
@@ -162,7 +179,7 @@ final class InputSubscriptions {
       }
       Group group =
           groups.computeIfAbsent(
-              getRevision(assigned.jobName(), task), revision -> new Group(revision, nowNanos));
+              getRevision(assigned.jobName(), task), this::createGroup);
       Subscription subscription =
           group.subscriptions.computeIfAbsent(connection, _ -> new Subscription(group, connection));
       subscription.taskIds.add(taskId);
@@ -171,13 +188,47 @@ final class InputSubscriptions {
       if (!baseDigest.isEmpty()) {
         subscription.baseDigest = HashCode.fromBytes(baseDigest.toByteArray());
       }
+      if (group.identityEntry != null) {
+        identities.recordRequest(
+            state, group.identityEntry, identityStamps.get(taskId), connection.isStandby());
+      }
       queueSubscription(subscription);
     }
   }
 
-  private Revision getRevision(String jobName, Task task) {
+  private Group createGroup(Revision revision) {
+    var group = new Group(revision, nowNanos);
+    JobVersion version = findVersion(revision.jobName(), revision.revision());
+    if (revision.taskId() != 0 && version != null) {
+      group.identityEntry =
+          new IdentityScheduler.Entry(
+              revision.jobName(),
+              revision.taskId(),
+              version.getSpec().getTask(),
+              () -> findSubscribedSlot(group),
+              () -> group.subscriptions.values().forEach(this::queueSubscription));
+    }
+    return group;
+  }
+
+  private @Nullable JobVersion findVersion(String jobName, long revision) {
     JobState job = state.findJob(jobName);
-    JobVersion version = job == null ? null : job.findRevision(task.getRevision());
+    return job == null ? null : job.findRevision(revision);
+  }
+
+  /** Returns the slot of the one task of {@code group}, if a connection still needs its inputs. */
+  private @Nullable AssignedSlot findSubscribedSlot(Group group) {
+    for (Subscription subscription : group.subscriptions.values()) {
+      dropEndedTasks(subscription);
+      if (!subscription.taskIds.isEmpty()) {
+        return findSlot(subscription.connection, group.revision.taskId());
+      }
+    }
+    return null;
+  }
+
+  private Revision getRevision(String jobName, Task task) {
+    JobVersion version = findVersion(jobName, task.getRevision());
     boolean hasIdentity = version != null && version.getSpec().getTask().getHasIdentity();
     return new Revision(jobName, task.getRevision(), hasIdentity ? task.getId() : 0);
   }
@@ -200,9 +251,11 @@ final class InputSubscriptions {
     advanceState(newState);
     smallQueue.handleTimer(nowNanos);
     largeQueue.handleTimer(nowNanos);
-    if (nowNanos - sweptNanos >= SWEEP_INTERVAL_NANOS) {
+    if (nowNanos - sweptNanos >= SWEEP_INTERVAL_NANOS && unsweptGroups.isEmpty()) {
       sweptNanos = nowNanos;
-      dropEndedTasks();
+      unsweptGroups.addAll(groups.values());
+      sweptConnections = List.copyOf(closedConnections);
+      sweepGroups();
     }
     IntSet changedHashes = new IntOpenHashSet();
     services
@@ -212,38 +265,13 @@ final class InputSubscriptions {
         .pollChangedNamespaces(state, nowNanos)
         .forEach(namespace -> changedHashes.add(Sources.hashExports(namespace)));
     invalidateGroups(changedHashes);
-    boolean retriesKey = nowNanos - keyRetriedNanos >= KEY_RETRY_NANOS;
-    keyRetriedNanos = retriesKey ? nowNanos : keyRetriedNanos;
-    String origin = signer.getOrigin(state);
-    long wallMillis = signer.readWallMillis();
-    for (Group group : groups.values()) {
-      if (retriesKey && group.awaitsKey) {
-        invalidateGroup(group);
-      }
-      group.invalidated |= needsSignature(group, origin, wallMillis);
-      queueUpdates(group);
+    if (nowNanos - keyRetriedNanos >= KEY_RETRY_NANOS) {
+      keyRetriedNanos = nowNanos;
+      groupsWithSources.stream().filter(group -> group.awaitsKey).forEach(this::invalidateGroup);
     }
-  }
-
-  private static boolean needsSignature(Group group, String origin, long wallMillis) {
-    return group.revision.taskId() != 0
-        && (wallMillis >= group.identity.renewAtMillis()
-            || !origin.equals(group.identity.origin()));
-  }
-
-  /** Without a lease a task keeps the JWTs that it has, and the timer queues it again. */
-  private void renewIdentity(Subscription subscription, JobVersion version) {
-    Group group = subscription.group;
-    AssignedSlot assigned = findSlot(subscription.connection, group.revision.taskId());
-    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), group.revision.taskId());
-    if (assigned != null && task != null && signer.isLeased(state, task)) {
-      group.identity =
-          signer.signTokens(
-              state, assigned, task, state.unpackTemplate(version.getSpec().getTask()));
-      renderings.invalidate(group);
-      largeQueue.chargeBytes(
-          group.namespace, BYTES_PER_SIGNATURE * group.identity.tokensByPath().size());
-    }
+    groupsWithUpdates.forEach(this::queueUpdates);
+    groupsWithUpdates.removeIf(group -> group.outdated.isEmpty());
+    identities.handleTimer(state);
   }
 
   /** Queues a few at each timer, because a burst to all workers would delay their assignments. */
@@ -265,11 +293,16 @@ final class InputSubscriptions {
 
   /** Does a bounded amount of work, and returns whether more may be ready. */
   boolean sendInputs() {
+    boolean hasSignatures = identities.startSignatures(state);
     int smallCount = 0;
     while (smallCount < SMALL_SENDS_PER_STEP && sendNextItem(true)) {
       smallCount++;
     }
-    return sendNextItem(false) || smallCount == SMALL_SENDS_PER_STEP;
+    boolean hasInputs = sendNextItem(false) || smallCount == SMALL_SENDS_PER_STEP;
+    if (!unsweptGroups.isEmpty()) {
+      sweepGroups();
+    }
+    return hasSignatures || hasInputs || !unsweptGroups.isEmpty();
   }
 
   private boolean sendNextItem(boolean small) {
@@ -280,17 +313,9 @@ final class InputSubscriptions {
     }
     Group group = subscription.group;
     dropEndedTasks(subscription);
-    JobState job = state.findJob(group.revision.jobName());
-    JobVersion version = job == null ? null : job.findRevision(group.revision.revision());
-    if (subscription.taskIds.isEmpty() || version == null) {
+    JobVersion version = findVersion(group.revision.jobName(), group.revision.revision());
+    if (subscription.taskIds.isEmpty() || version == null || awaitsSignature(group)) {
       return true;
-    }
-    if (group.revision.taskId() != 0
-        && needsSignature(group, signer.getOrigin(state), signer.readWallMillis())) {
-      renewIdentity(subscription, version);
-      if (group.identity.equals(TaskIdentity.NONE)) {
-        return true;
-      }
     }
     Rendering rendering = getRendering(group, version, small);
     if (rendering == null || (small && group.byteCount > InputRenderer.SMALL_BYTES)) {
@@ -327,12 +352,18 @@ final class InputSubscriptions {
               state,
               group.namespace,
               state.unpackTemplate(version.getSpec().getTask()),
-              group.identity,
+              group.getIdentity(),
               small,
               nowNanos);
       if (rendering != null) {
-        renderings.put(group, rendering);
+        // The inputs of a single task are sent once, and would only evict those that tasks share.
+        if (group.identityEntry == null) {
+          renderings.put(group, rendering);
+        }
         group.sourceHashes = rendering.sources().getHashes();
+        if (group.sourceHashes.length > 0) {
+          groupsWithSources.add(group);
+        }
         group.byteCount = rendering.inputs().getSerializedSize();
         group.awaitsKey = rendering.awaitsKey();
         JobState job = state.findJob(group.revision.jobName());
@@ -349,11 +380,15 @@ final class InputSubscriptions {
   }
 
   private void queueSubscription(Subscription subscription) {
-    // Signatures go with the large inputs, so that the small ones of other jobs wait for none.
-    boolean large =
-        subscription.group.byteCount > InputRenderer.SMALL_BYTES
-            || subscription.group.revision.taskId() != 0;
-    queueSubscription(large ? largeQueue : smallQueue, subscription);
+    Group group = subscription.group;
+    if (!awaitsSignature(group)) {
+      queueSubscription(
+          group.byteCount > InputRenderer.SMALL_BYTES ? largeQueue : smallQueue, subscription);
+    }
+  }
+
+  private static boolean awaitsSignature(Group group) {
+    return group.identityEntry != null && group.getIdentity().equals(TaskIdentity.NONE);
   }
 
   private void queueSubscription(SendQueue<Subscription> queue, Subscription subscription) {
@@ -390,7 +425,7 @@ final class InputSubscriptions {
 
   private void invalidateGroups(IntSet changedHashes) {
     if (!changedHashes.isEmpty()) {
-      for (Group group : groups.values()) {
+      for (Group group : groupsWithSources) {
         if (Arrays.stream(group.sourceHashes).anyMatch(changedHashes::contains)) {
           invalidateGroup(group);
         }
@@ -401,21 +436,39 @@ final class InputSubscriptions {
   private void invalidateGroup(Group group) {
     renderings.invalidate(group);
     group.invalidated = true;
+    groupsWithUpdates.add(group);
   }
 
-  private void dropEndedTasks() {
-    IntSet usedHashes = new IntOpenHashSet();
-    for (Group group : groups.values()) {
+  /** Drops the ended tasks of a few groups, so that no request waits for a visit of all. */
+  private void sweepGroups() {
+    for (int count = 0; count < SWEPT_GROUPS_PER_STEP && !unsweptGroups.isEmpty(); count++) {
+      Group group = unsweptGroups.remove();
       group.subscriptions.values().forEach(this::dropEndedTasks);
       group.subscriptions.values().removeIf(subscription -> subscription.taskIds.isEmpty());
       if (group.subscriptions.isEmpty()) {
-        renderings.invalidate(group);
-      } else {
-        Arrays.stream(group.sourceHashes).forEach(usedHashes::add);
+        removeGroup(group);
       }
     }
-    groups.values().removeIf(group -> group.subscriptions.isEmpty());
-    closedConnections.clear();
+    if (unsweptGroups.isEmpty()) {
+      finishSweep();
+    }
+  }
+
+  private void removeGroup(Group group) {
+    groups.remove(group.revision);
+    groupsWithSources.remove(group);
+    groupsWithUpdates.remove(group);
+    renderings.invalidate(group);
+    if (group.identityEntry != null) {
+      identities.removeEntry(group.identityEntry);
+    }
+  }
+
+  private void finishSweep() {
+    sweptConnections.forEach(closedConnections::remove);
+    sweptConnections = List.of();
+    IntSet usedHashes = new IntOpenHashSet();
+    groupsWithSources.forEach(group -> Arrays.stream(group.sourceHashes).forEach(usedHashes::add));
     exports.retainNamespaces(namespace -> usedHashes.contains(Sources.hashExports(namespace)));
     services.dropUnusedEntries(
         name -> Sources.getJobHashes(name).intStream().anyMatch(usedHashes::contains), nowNanos);

@@ -6,7 +6,7 @@ import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.node.ServerNode;
 
 /** Judges leases by when this server applied their renewals. Confined to one thread. */
-final class NodeLeases implements IdentitySigner.Environment {
+final class NodeLeases implements IdentityScheduler.Environment {
   /** Covers the rounding of an estimate, and the time from a renewal's request to its apply. */
   private static final int MARGIN_MILLIS = 2000;
 

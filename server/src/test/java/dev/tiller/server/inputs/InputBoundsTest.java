@@ -50,7 +50,7 @@ class InputBoundsTest {
         fixture.getState(),
         connection,
         fixture.getTasks(jobName).stream().map(Task::getId).toList(),
-        Map.of());
+        Map.of(), Map.of());
   }
 
   /** Each job has another file, unless {@code equal}. */
@@ -248,7 +248,7 @@ class InputBoundsTest {
 
     fixture.replaceServer();
     fixture.subscriptions.addTasks(
-        fixture.getState(), connection, List.of(taskId), Map.of(taskId, first.getDigest()));
+        fixture.getState(), connection, List.of(taskId), Map.of(taskId, first.getDigest()), Map.of());
     fixture.sendAllInputs();
 
     TaskInputs second = connection.messages.getFirst();

@@ -46,6 +46,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -107,6 +108,7 @@ final class InputFixture {
   final Map<String, Integer> weightsByNamespace = new HashMap<>();
   InputSubscriptions subscriptions;
   boolean areTasksLeased = true;
+  Executor signingExecutor = Runnable::run;
   private final ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
   private final Controller controller;
   private final List<Evaluation> evaluations = new ArrayList<>();
@@ -150,12 +152,13 @@ final class InputFixture {
     subscriptions =
         new InputSubscriptions(
             Runnable::run,
+ task -> signingExecutor.execute(task),
             new ShareContext(
                 name -> weightsByNamespace.getOrDefault(name, 1),
                 new ShareMeters(),
                 this::getNowNanos),
             new SecretsKeyFile(1, keyPath),
-            new IdentitySigner.Environment() {
+            new IdentityScheduler.Environment() {
               @Override
               public long readWallMillis() {
                 return nowMillis;
@@ -220,7 +223,7 @@ final class InputFixture {
   Connection subscribeToJob(String jobName) {
     Task task = getTasks(jobName).getFirst();
     var connection = new Connection(getState().findWorker(task.getWorkerId()).info().getName());
-    subscriptions.addTasks(getState(), connection, List.of(task.getId()), Map.of());
+    subscriptions.addTasks(getState(), connection, List.of(task.getId()), Map.of(), Map.of());
     return connection;
   }
 

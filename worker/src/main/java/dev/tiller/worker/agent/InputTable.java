@@ -8,6 +8,7 @@ import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.protocol.inputs.FileDeltas;
 import dev.tiller.protocol.inputs.FileVariances;
 import dev.tiller.protocol.wire.FileVariance;
+import dev.tiller.protocol.wire.IdentityStamp;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -43,6 +44,9 @@ final class InputTable {
 
     /** Those with which the task started. */
     Map<String, ByteString> sourceDigests = Map.of();
+
+    /** Of the JWTs in {@link #writtenFiles}; null if unknown. */
+    @Nullable IdentityStamp identityStamp;
 
     boolean stale;
 
@@ -174,6 +178,9 @@ final class InputTable {
           && unrequestedIds.contains(taskId)) {
         request.putBaseDigests(taskId, entry.inputs.getDigest());
       }
+      if (entry.identityStamp != null && unrequestedIds.contains(taskId)) {
+        request.putIdentityStamps(taskId, entry.identityStamp);
+      }
       if (entry.stale && unrequestedIds.contains(taskId)) {
         request.addStaleTaskIds(taskId);
       }
@@ -207,6 +214,7 @@ final class InputTable {
         template.setFiles(index, renderedFiles.getOrDefault(file.getPath(), file));
       }
       entry.writtenFiles = renderedFiles;
+      entry.identityStamp = inputs.hasIdentityStamp() ? inputs.getIdentityStamp() : null;
       entry.sourceDigests = inputs.getSourceDigestsMap();
       rendered =
           SharedContent.internLaunch(
@@ -290,7 +298,7 @@ final class InputTable {
       budget.releaseReservation(entry.inputsReservation);
       entry.inputsReservation = reservation;
       if (entry.writtenFiles != null) {
-        updateFiles(taskId, entry, entry.writtenFiles, inputs);
+        updateFiles(taskId, entry, entry.writtenFiles, inputs, isFromPrimary);
       }
       entry.inputs = inputs;
       entry.awaitsPrimary &= !isFromPrimary;
@@ -314,14 +322,19 @@ final class InputTable {
   }
 
   private void updateFiles(
-      long taskId, Entry entry, Map<String, InlineFile> writtenFiles, TaskInputs inputs) {
+      long taskId, Entry entry, Map<String, InlineFile> writtenFiles, TaskInputs inputs, boolean isFromPrimary) {
     if (!inputs.getError().isEmpty()) {
       logger.warn("task {} keeps its old inputs: {}", taskId, inputs.getError());
+    }
+    // The slower answer to a hedged request has other JWTs, but no better ones.
+    boolean keepsIdentity = !isFromPrimary && entry.identityStamp != null;
+    if (inputs.hasIdentityStamp() && !keepsIdentity) {
+      entry.identityStamp = inputs.getIdentityStamp();
     }
     List<InlineFile> changedFiles = new ArrayList<>();
     Set<String> signals = new LinkedHashSet<>();
     for (InlineFile file : inputs.getFilesList()) {
-      if (Objects.equals(file, writtenFiles.get(file.getPath()))) {
+      if (Objects.equals(file, writtenFiles.get(file.getPath())) || (file.hasIdentity() && keepsIdentity)) {
         continue;
       }
       if (file.getOnChange().equals(RESTART)) {

@@ -4,10 +4,12 @@ import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.core.model.IdentityRequest;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.protocol.inputs.FileVariances;
 import dev.tiller.protocol.wire.FileDelta;
 import dev.tiller.protocol.wire.FileVariance;
+import dev.tiller.protocol.wire.IdentityStamp;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.ManualEventLoop;
@@ -22,6 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class InputTableTest {
   private static final InlineFile TEMPLATE =
       InlineFile.newBuilder().setPath("conf").setTemplate(true).setOnChange("none").build();
+  private static final InlineFile IDENTITY =
+      TEMPLATE.toBuilder().setIdentity(IdentityRequest.newBuilder().setAudience("x")).build();
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final TaskSupervisor driver =
@@ -59,6 +63,40 @@ final class InputTableTest {
     table.requestAllInputs();
 
     assertThat(table.pollRequest().getBaseDigestsMap()).containsEntry(1L, digest);
+  }
+
+  @Test
+  void requestNamesTheStampOfTheJwtThatTheStartedTaskHas() {
+    TaskLaunch.Builder launch = createLaunch(1);
+    launch.getTemplateBuilder().addFiles(IDENTITY);
+    table.addTask(launch.build(), false);
+    table.recordInputs(createIdentityInputs(10), true);
+    assertThat(table.pollRequest().getIdentityStampsMap()).isEmpty();
+
+    table.startTask(launch.build(), table.findInputs(1));
+    assertThat(pollRenewalMillis()).isEqualTo(10);
+
+    table.recordInputs(createIdentityInputs(20), false);
+    assertThat(pollRenewalMillis()).isEqualTo(10);
+
+    table.recordInputs(TaskInputs.newBuilder().addTaskIds(1).build(), true);
+    assertThat(pollRenewalMillis()).isEqualTo(10);
+
+    table.recordInputs(createIdentityInputs(30), true);
+    assertThat(pollRenewalMillis()).isEqualTo(30);
+  }
+
+  private long pollRenewalMillis() {
+    table.requestAllInputs();
+    return table.pollRequest().getIdentityStampsOrThrow(1).getRenewAtMs();
+  }
+
+  private static TaskInputs createIdentityInputs(long renewAtMillis) {
+    return TaskInputs.newBuilder()
+        .addTaskIds(1)
+        .addFiles(IDENTITY.toBuilder().setContent("jwt" + renewAtMillis))
+        .setIdentityStamp(IdentityStamp.newBuilder().setRenewAtMs(renewAtMillis))
+        .build();
   }
 
   @Test
