@@ -49,7 +49,8 @@ final class ServerInputs {
 
   void handleRequest(InputConnection connection, InputRequest request) {
     if (service == null) {
-      service = new InputService(thread, thread, node, new SecretsKeyFile(serverId, SharedKey.FILE));
+      service =
+          new InputService(thread, thread, node, new SecretsKeyFile(serverId, SharedKey.FILE));
       node.setStateListener(service::onStateChanged);
       handleTimer();
     }

@@ -64,7 +64,11 @@ final class IdentityScheduler {
      * @param onSigned runs after each signature, also a failed one
      */
     Entry(
-        String jobName, long taskId, TaskTemplate template, Supplier<@Nullable AssignedSlot> findSlot, Runnable onSigned) {
+        String jobName,
+        long taskId,
+        TaskTemplate template,
+        Supplier<@Nullable AssignedSlot> findSlot,
+        Runnable onSigned) {
       this.jobName = jobName;
       this.taskId = taskId;
       this.template = template;

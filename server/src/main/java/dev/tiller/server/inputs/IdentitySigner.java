@@ -55,7 +55,8 @@ final class IdentitySigner {
             .asLong();
   }
 
-  TaskIdentity signTokens(ClusterState state, AssignedSlot assigned, Task task, TaskTemplate template, long nowMillis) {
+  TaskIdentity signTokens(
+      ClusterState state, AssignedSlot assigned, Task task, TaskTemplate template, long nowMillis) {
     long origin = computeOrigin(state, nowMillis);
     SigningKey key = SigningKeys.findSigningKey(state.getClusterInfo(), nowMillis);
     if (key == null) {
@@ -108,7 +109,8 @@ final class IdentitySigner {
     return Date.from(Instant.ofEpochMilli(millis));
   }
 
-  private synchronized OpenedKey openKey(SigningKey key) throws IOException, ParseException, JOSEException {
+  private synchronized OpenedKey openKey(SigningKey key)
+      throws IOException, ParseException, JOSEException {
     if (openedKey == null || !openedKey.header.getKeyID().equals(key.getId())) {
       JWK jwk = JWK.parse(keyFile.decryptSecret(key.getPrivateJwk()));
       JWSAlgorithm algorithm = JWSAlgorithm.parse(jwk.getAlgorithm().getName());

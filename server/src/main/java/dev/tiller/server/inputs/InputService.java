@@ -31,7 +31,10 @@ public final class InputService {
 
   /** {@code position} and {@code baseDigests} are the worker's, as of its latest request. */
   private record Request(
-      Set<Long> taskIds, HistoryPosition position, Map<Long, ByteString> baseDigests, Map<Long, IdentityStamp> identityStamps) {}
+      Set<Long> taskIds,
+      HistoryPosition position,
+      Map<Long, ByteString> baseDigests,
+      Map<Long, IdentityStamp> identityStamps) {}
 
   private final Executor executor;
   private final ServerNode node;
@@ -48,7 +51,8 @@ public final class InputService {
   private final Map<InputConnection, Request> pendingRequests = new ConcurrentHashMap<>();
 
   /** {@code signingExecutor} signs JWTs, and may have several threads. */
-  public InputService(Executor executor, Executor signingExecutor, ServerNode node, SecretsKeyFile keyFile) {
+  public InputService(
+      Executor executor, Executor signingExecutor, ServerNode node, SecretsKeyFile keyFile) {
     this.executor = executor;
     this.node = node;
     this.staleTasks = new StaleTasks(node);
@@ -57,7 +61,7 @@ public final class InputService {
     this.subscriptions =
         new InputSubscriptions(
             this::executeAndSend,
- signingExecutor,
+            signingExecutor,
             node.getShares(),
             keyFile,
             leases,

@@ -156,7 +156,9 @@ final class InputSubscriptions {
       long nowNanos) {
     this.secrets = new SecretCache(keyFile);
     this.renderer = new InputRenderer(secrets, services, exports);
-    this.identities = new IdentityScheduler(executor, signingExecutor, shares, new IdentitySigner(keyFile), environment);
+    this.identities =
+        new IdentityScheduler(
+            executor, signingExecutor, shares, new IdentitySigner(keyFile), environment);
     this.smallQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_SMALL_BYTES, nowNanos);
     this.largeQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_LARGE_BYTES, nowNanos);
     this.nowNanos = nowNanos;
@@ -169,7 +171,8 @@ final class InputSubscriptions {
       ClusterState newState,
       InputConnection connection,
       List<Long> taskIds,
-      Map<Long, ByteString> baseDigests, Map<Long, IdentityStamp> identityStamps) {
+      Map<Long, ByteString> baseDigests,
+      Map<Long, IdentityStamp> identityStamps) {
     advanceState(newState);
     for (long taskId : taskIds) {
       AssignedSlot assigned = findSlot(connection, taskId);
@@ -178,8 +181,7 @@ final class InputSubscriptions {
         continue;
       }
       Group group =
-          groups.computeIfAbsent(
-              getRevision(assigned.jobName(), task), this::createGroup);
+          groups.computeIfAbsent(getRevision(assigned.jobName(), task), this::createGroup);
       Subscription subscription =
           group.subscriptions.computeIfAbsent(connection, _ -> new Subscription(group, connection));
       subscription.taskIds.add(taskId);

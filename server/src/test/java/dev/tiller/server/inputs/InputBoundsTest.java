@@ -50,7 +50,8 @@ class InputBoundsTest {
         fixture.getState(),
         connection,
         fixture.getTasks(jobName).stream().map(Task::getId).toList(),
-        Map.of(), Map.of());
+        Map.of(),
+        Map.of());
   }
 
   /** Each job has another file, unless {@code equal}. */
@@ -248,7 +249,11 @@ class InputBoundsTest {
 
     fixture.replaceServer();
     fixture.subscriptions.addTasks(
-        fixture.getState(), connection, List.of(taskId), Map.of(taskId, first.getDigest()), Map.of());
+        fixture.getState(),
+        connection,
+        List.of(taskId),
+        Map.of(taskId, first.getDigest()),
+        Map.of());
     fixture.sendAllInputs();
 
     TaskInputs second = connection.messages.getFirst();

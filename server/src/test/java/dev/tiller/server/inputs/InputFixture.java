@@ -152,7 +152,7 @@ final class InputFixture {
     subscriptions =
         new InputSubscriptions(
             Runnable::run,
- task -> signingExecutor.execute(task),
+            task -> signingExecutor.execute(task),
             new ShareContext(
                 name -> weightsByNamespace.getOrDefault(name, 1),
                 new ShareMeters(),

@@ -322,7 +322,11 @@ final class InputTable {
   }
 
   private void updateFiles(
-      long taskId, Entry entry, Map<String, InlineFile> writtenFiles, TaskInputs inputs, boolean isFromPrimary) {
+      long taskId,
+      Entry entry,
+      Map<String, InlineFile> writtenFiles,
+      TaskInputs inputs,
+      boolean isFromPrimary) {
     if (!inputs.getError().isEmpty()) {
       logger.warn("task {} keeps its old inputs: {}", taskId, inputs.getError());
     }
@@ -334,7 +338,8 @@ final class InputTable {
     List<InlineFile> changedFiles = new ArrayList<>();
     Set<String> signals = new LinkedHashSet<>();
     for (InlineFile file : inputs.getFilesList()) {
-      if (Objects.equals(file, writtenFiles.get(file.getPath())) || (file.hasIdentity() && keepsIdentity)) {
+      if (Objects.equals(file, writtenFiles.get(file.getPath()))
+          || (file.hasIdentity() && keepsIdentity)) {
         continue;
       }
       if (file.getOnChange().equals(RESTART)) {
