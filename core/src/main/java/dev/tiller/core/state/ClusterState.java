@@ -388,9 +388,13 @@ public final class ClusterState {
    *
    * @param recordsChanged false if only slots were overwritten, and {@link JobState#hasVolumes} is
    *     the same
+   * @param slotUsageChanged whether any one slot holds other resources than before
    */
   public void replaceJob(
-      @Nullable JobState old, @Nullable JobState updated, boolean recordsChanged) {
+      @Nullable JobState old,
+      @Nullable JobState updated,
+      boolean recordsChanged,
+      boolean slotUsageChanged) {
     String name = Objects.requireNonNull(updated == null ? old : updated).name();
     jobs = jobs.with(name, updated);
     writtenJob = updated;
@@ -399,9 +403,8 @@ public final class ClusterState {
       StateBudget.chargeJob(this, name, old, updated);
     }
     if (recordsChanged
-        || old == null
+        || slotUsageChanged
         || updated == null
-        || !old.getSummary().hasSameUsage(updated.getSummary())
         // The usage of a system job also depends on the workers of its tasks.
         || (updated.isVisible() && updated.getSpec().getType() == JobType.SYSTEM)) {
       namespaces = namespaces.replaceJob(name, old, updated);

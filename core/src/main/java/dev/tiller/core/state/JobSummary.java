@@ -66,7 +66,7 @@ public record JobSummary(
   }
 
   /** Returns whether the live tasks count the same against a quota. */
-  boolean hasSameUsage(JobSummary other) {
+  public boolean hasSameUsage(JobSummary other) {
     return heldCpuMillis == other.heldCpuMillis
         && heldMemoryMib == other.heldMemoryMib
         && heldDevices.equals(other.heldDevices)

@@ -124,7 +124,7 @@ final class JobWriter {
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
       if (existing != null) {
-        replaceJob(existing, null, true);
+        replaceJob(existing, null, /* recordsChanged= */ true, slots.changesUsage);
       }
       return;
     }
@@ -146,7 +146,8 @@ final class JobWriter {
             || versions != old.versions()
             || updated.hasVolumes() != old.hasVolumes()
             || JobLinks.isBeingPurged(updated) != JobLinks.isBeingPurged(old)
-            || updated.slots().size() != old.slots().size());
+            || updated.slots().size() != old.slots().size(),
+        slots.changesUsage);
   }
 
   /** Records the versions from which the leader may have copied the spec of {@code version}. */
@@ -175,9 +176,12 @@ final class JobWriter {
 
   @SuppressWarnings("ReferenceEquality")
   private void replaceJob(
-      @Nullable JobState old, @Nullable JobState updated, boolean recordsChanged) {
+      @Nullable JobState old,
+      @Nullable JobState updated,
+      boolean recordsChanged,
+      boolean slotUsageChanged) {
     JobLinks oldLinks = state.jobLinks;
-    state.replaceJob(old, updated, recordsChanged);
+    state.replaceJob(old, updated, recordsChanged, slotUsageChanged);
     if (state.jobLinks != oldLinks) {
       linkChange = new IndexUpdate.LinkChange(write.getName(), old, updated);
     }
@@ -193,6 +197,9 @@ final class JobWriter {
     private @Nullable JobSummary summary;
     private VolumeIndex volumes;
     private boolean isDestructive;
+
+    /** Changes of two slots may cancel in the job's totals, but not in its quota usage. */
+    private boolean changesUsage;
 
     SlotWriter(JobState job, long nameHash, Long2ObjectMap<StopReason> endReasons) {
       this.jobName = job.name();
@@ -214,7 +221,7 @@ final class JobWriter {
       hashes.addReplacement(seed, oldSlot, newSlot);
       state.countSlot(oldSlot, newSlot);
       addReadsOfStop(oldSlot, newSlot);
-      summary = summary == null ? null : summary.replaceSlot(oldSlot, newSlot);
+      updateSummary(oldSlot, newSlot);
       int newCount = Slots.countLiveTasks(newSlot);
       for (int position = 0; position < newCount; position++) {
         Task task = Slots.getLiveTask(newSlot, position);
@@ -232,6 +239,16 @@ final class JobWriter {
           updateWorker(workerId, oldSlot, null);
         }
       }
+    }
+
+    private void updateSummary(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
+      if (summary == null) {
+        changesUsage = true;
+        return;
+      }
+      JobSummary updated = summary.replaceSlot(oldSlot, newSlot);
+      changesUsage |= !updated.hasSameUsage(summary);
+      summary = updated;
     }
 
     /** Records what a stop was decided on, if the write orders one or deletes the slot. */

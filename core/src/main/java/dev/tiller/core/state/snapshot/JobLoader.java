@@ -120,7 +120,7 @@ final class JobLoader {
     if (packsVersions) {
       contentChanges.add(ContentChange.compareVersions(List.of(), versions, writer.contents));
     }
-    fork.replaceJob(null, job, true);
+    fork.replaceJob(null, job, /* recordsChanged= */ true, /* slotUsageChanged= */ true);
     for (int index = 0; index < write.getPutSlotsCount(); index++) {
       fork.countSlot(null, write.getPutSlots(index));
     }
