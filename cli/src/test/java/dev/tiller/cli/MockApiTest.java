@@ -106,6 +106,25 @@ class MockApiTest {
     assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
   }
 
+  /** N1500. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rotate-ca", "rotate-secrets-key"})
+  void rotationNamesTheVersionThatItRequires(String command) throws Exception {
+    String cluster =
+        "{'server_id':1,'linearizable':true,'term':2,'feature_level':3,'placements_held':false,"
+            + "'servers':[]}";
+    Cli cli = createCli(request -> sendJson(request, cluster));
+    Path clusterDirectory = directory.resolve("prod");
+    cli.runSuccessfully("cluster", "init", "--dir", clusterDirectory, "127.0.0.1");
+    String[] expectedFileNames = clusterDirectory.toFile().list();
+
+    Cli.Result result = cli.runCommand("cluster", command, "--cluster-dir", clusterDirectory);
+
+    assertThat(result.stderr()).contains("requires version 0.4.0 on every server");
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
+    assertThat(clusterDirectory.toFile().list()).containsExactlyInAnyOrder(expectedFileNames);
+  }
+
   /** N730. */
   @ParameterizedTest
   @CsvSource({"hibernating, succeeded", "running, hibernating"})

@@ -8,6 +8,7 @@ import dev.tiller.client.ClientConfig;
 import dev.tiller.client.RotationApi;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.CurrentWorkers;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
@@ -30,12 +31,15 @@ import java.util.function.IntFunction;
  */
 final class ServerClients implements AutoCloseable {
   final TillerClient cluster;
+  private final int featureLevel;
   private final Map<Integer, TillerClient> clientsById = new LinkedHashMap<>();
 
   ServerClients(ClientOptions options, ClusterFiles files) {
     ClientConfig config = options.createConfig();
     cluster = createClient(config, config.servers(), files);
-    for (ServerStatus server : cluster.execute(Api.getCluster()).servers()) {
+    ClusterStatus status = cluster.execute(Api.getCluster());
+    featureLevel = status.featureLevel();
+    for (ServerStatus server : status.servers()) {
       Member member =
           Member.newBuilder().setHost(server.host()).setHttpPort(server.httpPort()).build();
       clientsById.put(
@@ -45,13 +49,18 @@ final class ServerClients implements AutoCloseable {
   }
 
   /**
-   * Fails unless every server accepts the token and belongs to the cluster of {@code files}, which
-   * plain HTTP does not verify. It precedes a rotation's first file, which blocks {@code
-   * init-server}.
+   * Fails unless every server supports rotations, accepts the token and belongs to the cluster of
+   * {@code files}, which plain HTTP does not verify. It precedes a rotation's first file, which
+   * blocks {@code init-server}.
    */
   static void checkServers(ClientOptions options, ClusterFiles files) throws IOException {
     List<String> caNames = Authorities.readFrom(files.directory()).listTrustedNames();
     try (var servers = new ServerClients(options, files)) {
+      if (servers.featureLevel < 4) {
+        throw new CommandException(
+            "a rotation requires version 0.4.0 on every server; the feature level is %d"
+                .formatted(servers.featureLevel));
+      }
       List<CurrentWorkers> responses = servers.executeOnEach(_ -> RotationApi.listCurrentWorkers());
       Iterator<Integer> ids = servers.clientsById.keySet().iterator();
       for (CurrentWorkers response : responses) {
