@@ -89,7 +89,7 @@ public final class InputService {
           if (taskIds.size() < MAX_PENDING_TASK_COUNT) {
             for (long taskId : request.getTaskIdsList()) {
               taskIds.add(taskId);
-              stamps.compute(taskId, (_, _) -> request.getIdentityStampsOrDefault(taskId, null));
+              stamps.compute(taskId, (_, _) -> request.getIdentityStampsMap().get(taskId));
             }
           }
           return new Request(taskIds, request.getPosition(), request.getBaseDigestsMap(), stamps);
