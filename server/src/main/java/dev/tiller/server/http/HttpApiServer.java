@@ -47,6 +47,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.KeyCertOptions;
@@ -66,7 +67,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves HTTP/1.1 and HTTP/2 on one port. It has event loops of its own, so that no amount of
+ * Serves HTTP/1.x and HTTP/2 on one port. It has event loops of its own, so that no amount of
  * client traffic delays lease renewals or the log.
  */
 public final class HttpApiServer implements AutoCloseable {
@@ -249,6 +250,9 @@ public final class HttpApiServer implements AutoCloseable {
                         HttpServerOptions.DEFAULT_INITIAL_SETTINGS_INITIAL_WINDOW_SIZE));
     if (credentials != null) {
       options.setSsl(true).setUseAlpn(true).setKeyCertOptions(createKeyOptions(credentials));
+      // Vert.x answers 501 to a version that is not listed, also on a connection without ALPN.
+      options.setAlpnVersions(
+          List.of(HttpVersion.HTTP_2, HttpVersion.HTTP_1_1, HttpVersion.HTTP_1_0));
       // A handshake takes as long as a hundred requests, and belongs to no flow yet.
       options.setSslEngineOptions(new JdkSSLEngineOptions().setUseWorkerThread(true));
     }

@@ -24,8 +24,16 @@ import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.Pem;
 import dev.tiller.protocol.tls.Secrets;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.http.limits.RequestLimits;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,6 +48,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ApiSecurityTest {
   private static final Map<TokenPermission, String> PERMITTED_PATHS =
@@ -278,6 +288,38 @@ class ApiSecurityTest {
 
       assertThatThrownBy(() -> getClusterOverTls(port, foreignCaFile))
           .hasMessageContaining("TLS handshake failed");
+    }
+  }
+
+  /** N1542. By default, nginx's requests and HAProxy's health checks are HTTP/1.0. */
+  @ParameterizedTest
+  @CsvSource({"HTTP_1_0, false", "HTTP_1_1, false", "HTTP_1_1, true", "HTTP_2, true"})
+  void tlsPortServesEachHttpVersion(HttpVersion version, boolean usesAlpn) throws Exception {
+    CertificateAuthority authority = api.cluster.getFiles().readCertificateAuthority();
+    int port = FreePorts.findBasePort(1);
+    var options =
+        new HttpClientOptions()
+            .setProtocolVersion(version)
+            .setUseAlpn(usesAlpn)
+            .setSsl(true)
+            .setTrustAll(true);
+    Vertx vertx = Vertx.vertx();
+    try (HttpApiServer _ =
+        startListener(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port),
+            authority.issueCredentials(new Identity.Server(1), List.of("127.0.0.1")))) {
+      HttpClientAgent client = vertx.createHttpClient(options);
+      HttpClientResponse response =
+          client
+              .request(HttpMethod.GET, port, "127.0.0.1", "/health/live")
+              .compose(HttpClientRequest::send)
+              .await();
+      client.close().await();
+
+      assertThat(response.statusCode()).isEqualTo(200);
+      assertThat(response.version()).isEqualTo(version);
+    } finally {
+      vertx.close().await();
     }
   }
 

@@ -26,8 +26,8 @@ class ResourceApiTest {
 
   private static void createResourceAndJob(String name) {
     api.cluster.execute(Api.putResource(name, 2));
-    String job = "{\"command\": [\"run\"], \"resources\": {\"cluster\": {\"%s\": 1}}}";
-    assertThat(api.sendRequest("PUT", "/v1/jobs/" + name, job.formatted(name)).body())
+    String job = "{\"command\": [\"run\"], \"resources\": {\"cluster\": {\"%s\": 1}}}".formatted(name);
+    assertThat(api.sendRequest("PUT", "/v1/jobs/" + name, job).body())
         .contains("created");
   }
 
