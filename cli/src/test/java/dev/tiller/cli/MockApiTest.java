@@ -125,6 +125,40 @@ class MockApiTest {
     assertThat(clusterDirectory.toFile().list()).containsExactlyInAnyOrder(expectedFileNames);
   }
 
+  /** N1543. */
+  @Test
+  void jobStatusListsOnceATaskThatFailsBetweenItsReads() throws Exception {
+    String job = 
+        formatJob("running", 1, "")
+            .replace("'failed':0", "'failed':1")
+            .replace("{'summary'", "{'definition':{'name':'web'},'summary'");
+    String tasks =
+        """
+        {'total':1,'items':[{'id':4711,'namespace':'default','job':'web','slot':0,'job_version':1,
+          'healthy':false,'failure_count':0,'ports':{},'state':'starting'}]}
+        """;
+    Cli cli =
+        createCli(request ->
+            sendJson(
+                request,
+                request.path().equals("/v1/jobs/web")
+                    ? job
+                    : request.params().contains("failed") ? tasks.replace("starting", "stopped") : tasks));
+
+    assertThat(cli.runSuccessfully("job", "status", "web"))
+        .containsOnlyOnce("4711")
+        .containsPattern("4711 .* stopped");
+  }
+
+  /** N1544. */
+  @Test
+  void jobStopNamesTheNamespace() throws Exception {
+    Cli cli = createCli(request -> sendJson(request, CHANGE.replace("default", "maps")));
+
+    assertThat(cli.runSuccessfully("job", "stop", "--detach", "--namespace=maps", "web"))
+        .isEqualToIgnoringNewLines("maps/web: stopping");
+  }
+
   /** N730. */
   @ParameterizedTest
   @CsvSource({"hibernating, succeeded", "running, hibernating"})

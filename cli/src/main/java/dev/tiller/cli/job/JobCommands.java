@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -379,11 +380,11 @@ public final class JobCommands {
   }
 
   private static String describeStop(JobChange change, boolean purge) {
+    String name = JobViews.formatName(change);
     if (change.outcome() == ChangeOutcome.UNCHANGED) {
-      return change.name()
-          + (change.version() == 0 || purge ? ": does not exist\n" : ": already stopped\n");
+      return name + (change.version() == 0 || purge ? ": does not exist\n" : ": already stopped\n");
     }
-    return change.name() + (purge ? ": deleted\n" : ": stopping\n");
+    return name + (purge ? ": deleted\n" : ": stopping\n");
   }
 
   private static String renderNewestTasks(ClientOptions client, JobSummary job) {
@@ -406,12 +407,14 @@ public final class JobCommands {
             : client
                 .execute(Api.listFailedJobTasks(job.name()).withPage(failedRowCount, null))
                 .items();
+    // A task can fail between the two reads.
+    Set<Long> failedIds = failed.stream().map(TaskInfo::id).collect(Collectors.toSet());
     List<TaskInfo> listed =
         Stream.concat(
                 failed.stream(),
                 tasks.items().stream()
+                    .filter(task -> !failedIds.contains(task.id()))
                     .sorted(Comparator.comparing(task -> task.state() == TaskState.STOPPED)))
-            .distinct()
             .limit(MAX_LISTED_TASKS)
             .toList();
     int omittedCount = tasks.total() - listed.size();
