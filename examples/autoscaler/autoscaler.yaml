@@ -31,7 +31,7 @@ files:
         # The token is no argument, which other users of the machine could read.
         echo "Authorization: Bearer $TOKEN" |
           curl --fail-with-body --silent --show-error --max-time 10 --header @- --json "{\"count\": $next}" \
-            "$SERVER/v1/jobs/$TARGET_JOB/scale?namespace=$TILLER_NAMESPACE" && count=$next
+            --write-out '\n' "$SERVER/v1/jobs/$TARGET_JOB/scale?namespace=$TILLER_NAMESPACE" && count=$next
       done
 ---
 # It has no count, so that a deploy keeps the autoscaler's.

@@ -128,7 +128,7 @@ class MockApiTest {
   /** N1543. */
   @Test
   void jobStatusListsOnceATaskThatFailsBetweenItsReads() throws Exception {
-    String job = 
+    String job =
         formatJob("running", 1, "")
             .replace("'failed':0", "'failed':1")
             .replace("{'summary'", "{'definition':{'name':'web'},'summary'");
@@ -143,7 +143,9 @@ class MockApiTest {
                 request,
                 request.path().equals("/v1/jobs/web")
                     ? job
-                    : request.params().contains("failed") ? tasks.replace("starting", "stopped") : tasks));
+                    : request.params().contains("failed")
+                        ? tasks.replace("starting", "stopped")
+                        : tasks));
 
     assertThat(cli.runSuccessfully("job", "status", "web"))
         .containsOnlyOnce("4711")

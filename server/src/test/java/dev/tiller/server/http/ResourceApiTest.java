@@ -26,9 +26,9 @@ class ResourceApiTest {
 
   private static void createResourceAndJob(String name) {
     api.cluster.execute(Api.putResource(name, 2));
-    String job = "{\"command\": [\"run\"], \"resources\": {\"cluster\": {\"%s\": 1}}}".formatted(name);
-    assertThat(api.sendRequest("PUT", "/v1/jobs/" + name, job).body())
-        .contains("created");
+    String job =
+        "{\"command\": [\"run\"], \"resources\": {\"cluster\": {\"%s\": 1}}}".formatted(name);
+    assertThat(api.sendRequest("PUT", "/v1/jobs/" + name, job).body()).contains("created");
   }
 
   private static HttpResponse<String> deleteResource(String nameAndQuery) {
