@@ -384,6 +384,29 @@ class MockApiTest {
     }
   }
 
+  /** N1501. The exit of the CLI fails a request with input in the same way. */
+  @Test
+  void inputOfUnknownOutcomePrintsNoIdempotencyKey() throws Exception {
+    Cli cli =
+        createCli(request ->
+            request.bodyHandler(body -> {
+              JsonObject fields = body.toJsonObject();
+              if (fields.containsKey("command") || fields.getBoolean("kill", false)) {
+                sendJson(request, "{'session':'one','stdout':'','stderr':'','stdin_offset':0}");
+              } else if (fields.getLong("stdin_offset") != null) {
+                request.response().setStatusCode(400);
+                sendJson(request, "{'status':400,'detail':'lost input','outcome':'unknown'}");
+              }
+            }));
+
+    try (Cli.Invocation exec = cli.startCommand("task", "exec", "-i", 1, "true")) {
+      exec.process().getOutputStream().close();
+
+      assertThat(exec.waitForResult().stderr().lines().findFirst().orElseThrow())
+          .contains("lost input");
+    }
+  }
+
   @Test
   void signalEndsTheWaitOfExecForItsWorker() throws Exception {
     var start = new CompletableFuture<Boolean>();

@@ -120,7 +120,7 @@ final class ExecClient {
       ExecRequest.Terminal size = LocalTerminal.readSize();
       try {
         if (!size.equals(sentSize)) {
-          sendRequest(ExecRequest.resizeTerminal(session, size));
+          sendInput(ExecRequest.resizeTerminal(session, size));
           sentSize = size;
         }
       } catch (TillerException _) {
@@ -136,9 +136,9 @@ final class ExecClient {
       for (int count = System.in.read(buffer); count >= 0; count = System.in.read(buffer)) {
         var request = ExecRequest.sendInput(session, offset, Arrays.copyOf(buffer, count), false);
         offset += count;
-        while (sendRequest(request).stdinOffset() < offset) {}
+        while (sendInput(request).stdinOffset() < offset) {}
       }
-      sendRequest(ExecRequest.sendInput(session, offset, new byte[0], true));
+      sendInput(ExecRequest.sendInput(session, offset, new byte[0], true));
     } catch (IOException | TillerException failure) {
       // The command must not take a part of its input for the whole.
       if (!exited) {
@@ -169,6 +169,10 @@ final class ExecClient {
                   ? cause.getMessage()
                   : "no response within %d s".formatted(KILL_TIMEOUT_SECONDS)));
     }
+  }
+
+  private ExecResponse sendInput(ExecRequest request) {
+    return client.writeToStream(Api.execInTask(taskId, request));
   }
 
   private ExecResponse sendRequest(ExecRequest request) {

@@ -74,8 +74,17 @@ public final class ClientOptions {
     return execute(request, _ -> false);
   }
 
-  /** Repeats {@code request} after each 502 that {@code isTransient}, until the timeout. */
   private <T> T execute(ApiRequest<T> request, Predicate<TillerException> isTransient) {
+    try {
+      return executeWithRetries(request, isTransient);
+    } catch (TillerException failure) {
+      idempotency.printKeyIfOutcomeUnknown(failure);
+      throw failure;
+    }
+  }
+
+  /** Repeats {@code request} after each 502 that {@code isTransient}, until the timeout. */
+  private <T> T executeWithRetries(ApiRequest<T> request, Predicate<TillerException> isTransient) {
     long startNanos = System.nanoTime();
     TillerException reported = null;
     while (true) {
@@ -95,7 +104,6 @@ public final class ClientOptions {
         }
         // A signal may have arrived meanwhile.
         if (!mayRetry || !isTransient.test(failure)) {
-          idempotency.printKeyIfOutcomeUnknown(reported);
           throw reported;
         }
       }
@@ -117,6 +125,14 @@ public final class ClientOptions {
   /** Continues a log or an exec session, also across a restart of its worker's agent. */
   public <T> T continueStream(ApiRequest<T> request) {
     return execute(request, _ -> true);
+  }
+
+  /**
+   * Like {@link #continueStream}, for a session's input. It prints no idempotency key, because the
+   * exit of the CLI fails such a request also after the command has succeeded.
+   */
+  public <T> T writeToStream(ApiRequest<T> request) {
+    return executeWithRetries(request, _ -> true);
   }
 
   /** Sends a request whose result and failure do not matter. */
