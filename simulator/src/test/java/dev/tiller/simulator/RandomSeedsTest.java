@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class RandomSeedsTest {
   private static final int SEED_COUNT = 200;
@@ -58,6 +59,13 @@ class RandomSeedsTest {
             .toList();
 
     assertThat(failures).isEmpty();
+  }
+
+  /** N565: in this seed, a late canary made a rollout's status alternate without end. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void lateCanaryOfASystemJobDoesNotLoopTheLeader() {
+    assertThat(findFailure(6_039_447)).isNull();
   }
 
   private static String findFailure(long seed) {
