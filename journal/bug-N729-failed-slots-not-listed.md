@@ -1,6 +1,7 @@
 # N729: the failed slot of a large batch job is hard to find
 
-**Status.** Open. No fix was tried.
+**Fixed in 0.4.0.** `job status` lists failed slots first, and their logs are kept ([batch arrays](batch-arrays.md)). The release check found the second row still open: only the API had
+the filter. `task list --failed` now passes it on. It is not a value of `--state`, because a failed task's state is `stopped`. The text below describes 0.3.0.
 
 **Reproduction.** On `tiller dev --servers 1 --workers 1`, run a batch job with `count: 300` and `restart: {attempts: 1}`, in which only slot 0 exits with code 7.
 

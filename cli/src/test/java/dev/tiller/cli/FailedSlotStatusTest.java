@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A batch job has one slot more than {@code job status} lists, and only slot 0 fails. */
 class FailedSlotStatusTest {
   private static String statusOutput;
+  private static String failedListOutput;
 
   @BeforeAll
   static void runBatchJob(@TempDir Path directory) throws Exception {
@@ -39,7 +40,13 @@ class FailedSlotStatusTest {
       assertThat(cli.runSuccessfully("task", "list", "--job=import"))
           .containsOnlyOnce("exit code 7");
       statusOutput = cli.runSuccessfully("job", "status", "import");
+      failedListOutput = cli.runSuccessfully("task", "list", "--failed");
     }
+  }
+
+  @Test
+  void taskListWithFailedOmitsCompletedTasks() {
+    assertThat(failedListOutput.lines().skip(1)).singleElement().asString().contains("exit code 7");
   }
 
   @Test

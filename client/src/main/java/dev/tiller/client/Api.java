@@ -226,6 +226,12 @@ public final class Api {
         .withParameter("state", state);
   }
 
+  /** Like {@link #listTasks}, but only the failed tasks whose slot has had no task since. */
+  public static ApiRequest<Page<TaskInfo>> listFailedTasks(
+      @Nullable String job, @Nullable String worker, @Nullable TaskState state) {
+    return listTasks(job, worker, state).withParameter("failed", true);
+  }
+
   /** Like {@link #listJobTasks}, newest first. */
   public static ApiRequest<Page<TaskInfo>> listNewestJobTasks(String name) {
     return listJobTasks(name, null).withParameter("newest_first", true);

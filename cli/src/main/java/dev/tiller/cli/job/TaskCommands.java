@@ -54,12 +54,17 @@ public final class TaskCommands {
               paramLabel = "STATE",
               description = "starting, running, stopping or stopped.")
           @Nullable TaskState state,
+      @Option(
+              names = "--failed",
+              description = "Only failed tasks whose slot has had no task since.")
+          boolean onlyFailed,
       @Mixin SelectorOption selector,
       @Mixin ClientOptions client,
       @Mixin ListOptions list,
       @Mixin Output output) {
     list.printList(
-        Api.listTasks(job, worker, state).withSelector(selector.value),
+        (onlyFailed ? Api.listFailedTasks(job, worker, state) : Api.listTasks(job, worker, state))
+            .withSelector(selector.value),
         TaskViews.createTaskTable()
             .addColumnIf(client.hasAllNamespaces(), "Namespace", TaskInfo::namespace),
         client,
