@@ -18,5 +18,4 @@ polled list. All progress is in the workers' records, so repeating it resumes. `
 
 **What a cordon refuses.** Treating it exactly as "not placeable" would stop a database for good at its next crash or update, and a log shipper too. So a slot that its volume or its system job binds to the worker still starts there (`Fit.takesBoundTasks`).
 
-**N1262, open.** That start is tried on the slot's own worker, without a planner. If the worker refuses it, as when it is disconnected, the slot waits for an offer of capacity, and a cordoned worker makes none.
-We hoped that the periodic search of a blocked job would retry it; `CordonTest.taskWithAVolumeStartsOnceItsCordonedWorkerIsBack` shows that it does not. A fix makes the planner and the offers accept cordoned workers for pinned requests.
+That start is tried on the slot's own worker, without a planner. After a refusal it waited for the end of the cordon, until [N1262](bug-N1262-cordoned-worker-makes-no-offer.md) was fixed.

@@ -10,6 +10,7 @@ import dev.tiller.core.placement.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a job's vacancies to the {@code Placer}. */
@@ -51,6 +52,7 @@ final class WorkerRequests {
         /* hasVacatedWorker= */ false,
         /* isPinned= */ false,
         _ -> true,
+        /* hasBoundSlot= */ null,
         "");
   }
 
@@ -96,6 +98,12 @@ final class WorkerRequests {
       avoidedWorkerIds.addAll(reservations.listWorkersOfRemovedSlots(spec));
     }
 
+    IntPredicate hasBoundSlot = null;
+    if (goal.strategy().hasSlotPerWorker()) {
+      hasBoundSlot = vacancies::containsSlot;
+    } else if (!pinnedWorkerNames.isEmpty()) {
+      hasBoundSlot = workerId -> !reservations.listPinnedVacancies(workerId).isEmpty();
+    }
     return new WorkerRequest(
         goal.job().name(),
         vacancies.version().getRevision(),
@@ -108,6 +116,7 @@ final class WorkerRequests {
         goal.strategy().hasSlotPerWorker()
             ? vacancies::containsSlot
             : workerId -> isPinned || reservations.acceptsWorker(workerId, vacancies),
+        hasBoundSlot,
         isPinned ? "" : reservations.describeReservations(vacancies));
   }
 

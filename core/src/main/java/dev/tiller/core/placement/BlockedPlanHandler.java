@@ -87,6 +87,7 @@ final class BlockedPlanHandler {
     job.conflictingWorkerIds.clear();
     if (!wasBlocked) {
       holds.requestChecks(job.name);
+      offerDispatcher.enqueueCordonedWorkers(job, workerClass);
     }
     if (job.isGang) {
       return blockGang(job, workerClass, plan, hadConflicts, wasBlocked);

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntBidirectionalIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class CapacityOfferDispatcher {
   private final Int2LongLinkedOpenHashMap improvementSequences = new Int2LongLinkedOpenHashMap();
   private final Int2LongLinkedOpenHashMap infoSequences = new Int2LongLinkedOpenHashMap();
 
+  private final BitSet cordonedWorkerIds = new BitSet();
   private IntTrie<WorkerState> seenWorkers;
 
   CapacityOfferDispatcher(
@@ -79,6 +81,7 @@ final class CapacityOfferDispatcher {
       ledger.recordChange(
           new WorkerChanges.Change(worker.id(), null, worker, false, List.of()), true);
       faultyWorkers.recordChange(worker.id(), worker);
+      cordonedWorkerIds.set(worker.id(), worker.isCordoned());
     });
   }
 
@@ -122,6 +125,7 @@ final class CapacityOfferDispatcher {
     boolean hasNewRecord = old == null || worker == null || old.worker() != worker.worker();
     if (hasNewRecord) {
       faultyWorkers.recordChange(workerId, worker);
+      cordonedWorkerIds.set(workerId, worker != null && worker.isCordoned());
     }
     boolean hasNewInfo =
         old == null
@@ -211,6 +215,17 @@ final class CapacityOfferDispatcher {
         /* isComplete= */ true);
   }
 
+  /**
+   * Queues the cordoned workers of a newly blocked job with bound slots. No plan names one, so the
+   * job would miss the capacity that they have gained during its search.
+   */
+  void enqueueCordonedWorkers(WaitingJob job, WorkerClass workerClass) {
+    if (job.request.hasBoundSlot() != null) {
+      proposed.addWork(cordonedWorkerIds.cardinality() / 4);
+      cordonedWorkerIds.stream().filter(workerClass::containsWorker).forEach(offers::addWorker);
+    }
+  }
+
   /** Returns how many of the job's tasks fit on the workers that are left to the classifier. */
   private long matchWorkers(WaitingJob job, WorkerClass workerClass, IntList workerIds) {
     long workLimit = proposed.getWork() + MAX_MATCH_WORK_PER_UNIT;
@@ -286,13 +301,13 @@ final class CapacityOfferDispatcher {
   private @Nullable WaitingJob findNextJob(int workerId) {
     proposed.addWork(2);
     WorkerState worker = proposed.getState().findWorker(workerId);
-    boolean isPlaceable = worker != null && Fit.isPlaceable(worker);
-    if (isPlaceable && classifier.isAwaitingMatch(workerId)) {
+    boolean takesTasks = worker != null && Fit.takesBoundTasks(worker);
+    if (takesTasks && classifier.isAwaitingMatch(workerId)) {
       // Its match, or the timeout of that, makes the worker unassigned again.
       return null;
     }
     WaitingJob job =
-        worker != null && isPlaceable ? ledger.findFirstFit(worker, Long.MAX_VALUE) : null;
+        worker != null && takesTasks ? ledger.findFirstFit(worker, Long.MAX_VALUE) : null;
     if (job == null) {
       offers.removeWorker(workerId);
       ledger.holds.requestCheck(worker);

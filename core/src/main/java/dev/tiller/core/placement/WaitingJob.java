@@ -27,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,7 +199,8 @@ public final class WaitingJob {
         return false;
       }
     }
-    if (!Fit.isPlaceable(worker)
+    if (!Fit.takesBoundTasks(worker)
+        || (worker.isCordoned() && !hasBoundSlot(worker))
         || failedWorkerIds.contains(worker.id())
         || (!usesFaultyWorkers && Fit.isFaulty(worker))) {
       return false;
@@ -213,6 +215,11 @@ public final class WaitingJob {
     }
     return (!isOnePerWorker || !tenants.containsJob(name))
         && (getTaskCount() == 0 || request.mayUseWorker().test(worker.id()));
+  }
+
+  private boolean hasBoundSlot(WorkerState worker) {
+    IntPredicate hasBoundSlot = request.hasBoundSlot();
+    return hasBoundSlot != null && hasBoundSlot.test(worker.id());
   }
 
   /** Returns how many tasks fit in the free capacity that the earlier holds leave. */

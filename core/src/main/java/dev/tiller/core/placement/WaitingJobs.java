@@ -214,7 +214,7 @@ public final class WaitingJobs {
 
   private static WorkerRequest createEmptyRequest(String jobName, JobSpec spec) {
     return new WorkerRequest(
-        jobName, 0, spec, 0, List.of(), List.of(), false, false, _ -> false, "");
+        jobName, 0, spec, 0, List.of(), List.of(), false, false, _ -> false, null, "");
   }
 
   private WaitingJob createJob(WorkerRequest request, long waitingSinceMicros) {

@@ -3,6 +3,7 @@ package dev.tiller.core.placement;
 import dev.tiller.core.model.JobSpec;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's slots that need a worker for one revision.
@@ -15,6 +16,8 @@ import java.util.function.IntPredicate;
  * @param isPinned the slots have volumes, and {@code spec} is constrained to their workers
  * @param mayUseWorker for a system job, accepts only the workers of those slots; for another,
  *     rejects those that the job's other slots need
+ * @param hasBoundSlot accepts the workers to which a volume or the system job binds one of the
+ *     slots; null if none is bound
  * @param reasonSuffix is appended to the job's blocked reason
  */
 public record WorkerRequest(
@@ -27,4 +30,5 @@ public record WorkerRequest(
     boolean hasVacatedWorker,
     boolean isPinned,
     IntPredicate mayUseWorker,
+    @Nullable IntPredicate hasBoundSlot,
     String reasonSuffix) {}

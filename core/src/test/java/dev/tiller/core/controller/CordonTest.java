@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CordonWorker;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cordoned worker keeps its tasks, and starts only those that can run nowhere else. */
 class CordonTest {
@@ -94,7 +94,6 @@ class CordonTest {
   }
 
   @Test
-  @ExpectedToFail("N1262: a refused start waits for an offer, and a cordoned worker makes none")
   void taskWithAVolumeStartsOnceItsCordonedWorkerIsBack() {
     job.addVolume();
     job.runRelease("v1");
@@ -105,8 +104,68 @@ class CordonTest {
     fixture.advanceBy(2_000);
 
     fleet.renewWorker(failed.getWorkerId());
-    fixture.advanceBy(11_000);
 
     assertThat(job.getTask(0).getId()).isGreaterThan(failed.getId());
+  }
+
+  @Test
+  void cordonedWorkerThatReturnsDuringTheSearchIsOffered() {
+    job.addVolume();
+    job.runRelease("v1");
+    Task failed = job.getTask(0);
+    setCordon(failed.getWorkerId(), true);
+    fleet.reportEnds(List.of(failed), StopReason.FAILED);
+    fleet.disconnectWorker(failed.getWorkerId());
+    fixture.plannerIds = List.of(2);
+    fixture.advanceBy(2_000);
+    assertThat(fixture.evaluations).isNotEmpty();
+
+    fleet.renewWorker(failed.getWorkerId());
+    fixture.plannerIds = List.of(ControllerFixture.LOCAL_PLANNER_ID);
+    fixture.advanceBy(2_000);
+
+    assertThat(job.getTask(0).getId()).isGreaterThan(failed.getId());
+  }
+
+  @Test
+  void taskWithAVolumeStartsOnItsCordonedWorkerWhileAnotherSlotFitsNowhere() {
+    job.addVolume();
+    job.spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(600);
+    job.runRelease("v1");
+    job.scaleJob(4);
+    Task failed = job.getTask(0);
+    setCordon(failed.getWorkerId(), true);
+    fleet.reportEnds(List.of(failed), StopReason.FAILED);
+    fleet.disconnectWorker(failed.getWorkerId());
+    fixture.advanceBy(2_000);
+
+    fleet.renewWorker(failed.getWorkerId());
+
+    assertThat(job.getTask(0).getId()).isGreaterThan(failed.getId());
+    assertThat(fixture.getTasks(RolloutFixture.NAME)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void capacityFreedOnACordonedWorkerGoesOnlyToTheSlotsBoundToIt(boolean isSystemJob) {
+    if (isSystemJob) {
+      job.makeSystemJob();
+    } else {
+      job.addVolume();
+    }
+    job.spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(600);
+    job.runRelease("v1");
+    Task failed = job.getTask(0);
+    fleet.reportEnds(List.of(failed), StopReason.FAILED);
+    fleet.runJob(createSpec("urgent", 1, 1_000).setType(JobType.BATCH).setPriority(90));
+    fleet.runJob(createSpec("waiting", 1, 500).setPriority(50));
+    setCordon(failed.getWorkerId(), true);
+    fixture.advanceBy(2_000);
+    assertThat(fleet.getSlot(RolloutFixture.NAME, 0).hasTask()).isFalse();
+
+    fleet.reportEnds(fixture.getTasks("urgent"), StopReason.COMPLETED);
+
+    assertThat(job.getTask(0).getId()).isGreaterThan(failed.getId());
+    assertThat(fixture.getTasks("waiting")).isEmpty();
   }
 }
