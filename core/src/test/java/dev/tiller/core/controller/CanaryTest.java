@@ -57,6 +57,29 @@ class CanaryTest {
     fleet.reportEnds(fixture.findTasks(_ -> true), StopReason.LEASE_EXPIRED);
   }
 
+  /** N1340. The first version runs on every worker, or only on that of the canary. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalOfTheOtherWorkersDoesNotPromoteASystemCanary(boolean widensPlacement) {
+    job.makeSystemJob();
+    if (widensPlacement) {
+      fleet.moveWorker(1, "dc2");
+      fleet.moveWorker(2, "dc2");
+    }
+    job.runRelease("v1");
+    spec.getPlacementBuilder().addDatacenters("dc2");
+    job.submitRelease("v2");
+    int canaryIndex = job.listCommands().indexOf("v2");
+    int canaryWorkerId = job.listWorkerIds().get(canaryIndex);
+    IntStream.range(0, 3).filter(id -> id != canaryWorkerId).forEach(job::removeWorker);
+    assertThat(fixture.getState().getWorkers().size()).isOne();
+    fixture.changeLeader();
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+    assertThat(job.getStatus()).isEqualTo(AWAITING_PROMOTION);
+  }
+
   @Test
   void systemCanaryOutlastsAnOutageOfAllWorkers() {
     job.makeSystemJob();

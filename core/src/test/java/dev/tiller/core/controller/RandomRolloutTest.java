@@ -42,7 +42,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Changes one job at random, beside a schedule in the same quota, and checks every step. The system
@@ -109,9 +108,8 @@ class RandomRolloutTest {
     assertGoodVersionSucceeds();
   }
 
+  /** N1340. */
   @Test
-  @ExpectedToFail(
-      "N1340: a job with no more slots than canaries is promoted, also while workers are lost")
   void systemCanariesAwaitPromotionWhileTheOtherWorkersAreLost() {
     everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(228);
   }

@@ -1,5 +1,6 @@
 package dev.tiller.core.jobs.rollout;
 
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.jobs.JobAction;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobEdit;
@@ -91,6 +92,8 @@ public final class Rollouts {
     } else if (table.hasAny(SlotFlag.UPDATE_PENDING.mask)
         && AvailabilityBudget.countMissingCanaries(goal, table) < 0) {
       return releaseSlots();
+    } else if (hasUnrecordedSlots()) {
+      return recordSlotCount();
     }
     boolean isPromotionDue = !rollout.getPromoted() && isPromotionDue();
     boolean isPromoted = rollout.getPromoted() || isPromotionDue;
@@ -178,6 +181,27 @@ public final class Rollouts {
     return new JobAction.WriteRecords(write.build());
   }
 
+  /** No version tells how many slots a system job had before it lost workers. */
+  private boolean hasUnrecordedSlots() {
+    int canaryCount = goal.getSpec().getUpdate().getCanary();
+    return !rollout.getPromoted()
+        && goal.strategy().hasSlotPerWorker()
+        && rollout.getSlotCount() <= canaryCount
+        && countSlots() > canaryCount
+        && FeatureLevels.hasLevel4(facts.state());
+  }
+
+  private JobAction.RolloutAction recordSlotCount() {
+    Job.Builder record = goal.job().record().toBuilder();
+    record.getRolloutBuilder().setSlotCount(countSlots());
+    return new JobAction.WriteRecords(
+        JobWrite.newBuilder()
+            .setName(goal.job().name())
+            .setJob(record)
+            .setRecordUnreported(true)
+            .build());
+  }
+
   /** Returns whether the rollout goes beyond its canaries without {@code job promote}. */
   private boolean isPromotionDue() {
     UpdatePolicy policy = goal.getSpec().getUpdate();
@@ -198,6 +222,7 @@ public final class Rollouts {
     return areAllSlotsUpdated()
         && table.getCount(SlotFlag.UPDATED) <= canaryCount
         && !table.hasAny(INELIGIBLE_FLAGS)
+        && rollout.getSlotCount() <= canaryCount
         && job.findVersion(firstVersion) != null
         && job.versions().stream()
             .allMatch(version ->
@@ -205,9 +230,12 @@ public final class Rollouts {
   }
 
   private boolean areAllSlotsUpdated() {
-    return table.getCount(SlotFlag.UPDATED) > 0
-        && table.getCount(SlotFlag.UPDATED)
-            == table.getCount(SlotFlag.REGULAR) + table.getCount(SlotFlag.UNPLACEABLE);
+    return table.getCount(SlotFlag.UPDATED) > 0 && table.getCount(SlotFlag.UPDATED) == countSlots();
+  }
+
+  /** Returns how many slots the target version asks for. */
+  private int countSlots() {
+    return table.getCount(SlotFlag.REGULAR) + table.getCount(SlotFlag.UNPLACEABLE);
   }
 
   /** A job may have fewer usable slots than {@code canary}. */
