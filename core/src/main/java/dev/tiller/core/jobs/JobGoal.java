@@ -178,6 +178,13 @@ public record JobGoal(
             || fallback.getSpec().getType() != getSpec().getType());
   }
 
+  /** Returns whether the extra slots may be canaries, because no other version can start there. */
+  public boolean allowsExtraCanaries() {
+    return isLimitedToCanaries()
+        && isFallbackDisabled()
+        && job.record().getRollout().getStatus() != Rollout.Status.FAILED;
+  }
+
   /** Returns whether the empty slot {@code index} may start {@link #stable}. */
   public boolean mayStartStableVersion(ClusterState state, int index, @Nullable Slot slot) {
     return !isFallbackDisabled()
@@ -206,7 +213,7 @@ public record JobGoal(
   /** Returns whether {@code slot} continues with the target version even if the rollout is held. */
   boolean desiresTarget(Slot slot) {
     return DesiredRevisions.desiresCurrentRevision(job, slot, target.getRevision())
-        && !(isExtra(slot.getIndex()) && isHeld());
+        && (!isExtra(slot.getIndex()) || !isHeld() || allowsExtraCanaries());
   }
 
   /**

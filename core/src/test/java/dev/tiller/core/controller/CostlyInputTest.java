@@ -4,7 +4,6 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.tiller.core.jobs.WaitReasons;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.DrainWorker;
@@ -21,7 +20,6 @@ import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Allocated bytes stand for a step's cost, because they do not depend on the machine's load. */
 class CostlyInputTest {
@@ -162,14 +160,13 @@ class CostlyInputTest {
 
     assertThat(fixture.getJob("job").record().getQuarantineReason()).isEmpty();
     assertThat(fixture.getTasks("job")).contains(oldTask);
-    assertThat(WaitReasons.explainRollout(fixture.getState(), fixture.getJob("job")))
-        .contains("set canary or max_surge to 0");
+    assertThat(fixture.getTasks("job")).map(Task::getExtra).containsExactly(false, true);
   }
 
   @Test
-  @ExpectedToFail("N455: the extra slot would have to run the version with the costly regexp")
   void canaryWithAnExtraSlotReplacesTheVersionWithTheCostlyRegexp() {
     Task oldTask = correctQuarantinedJobWithSurge();
+    fixture.reportAssignedChanges();
     fixture.reportAssignedChanges();
     fixture.reportAssignedChanges();
 

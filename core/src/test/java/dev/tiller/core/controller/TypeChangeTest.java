@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
@@ -125,6 +127,50 @@ class TypeChangeTest {
         .hasSize((promotes ? newType : oldType) == JobType.SYSTEM ? 3 : 4)
         .containsOnly(promotes ? "v2" : "v1");
     assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+  }
+
+  /** N455. The old version cannot start in the extra slot. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "1, 2", "2, 2"})
+  void storedChangeWithMaxSurgeStartsACanaryInAnExtraSlot(int canaryCount, int maxSurge) {
+    storeChangeToAService("v2", canaryCount, maxSurge);
+
+    assertThat(job.runSeconds(10)).isEqualTo(3);
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.AWAITING_PROMOTION);
+    assertThat(job.listCommands()).filteredOn("v2"::equals).hasSize(canaryCount);
+
+    job.fixture.decideCommand(
+        Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(NAME)));
+    assertThat(job.runSeconds(20)).isEqualTo(3);
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @Test
+  void healthyCanaryInAnExtraSlotIsPromotedAutomatically() {
+    job.spec.getUpdateBuilder().setAutoPromote(true);
+    storeChangeToAService("v2", 1, 1);
+
+    assertThat(job.runSeconds(20)).isEqualTo(3);
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failingCanaryInAnExtraSlotFailsTheRolloutAndStopsNoTask(boolean autoRevert) {
+    job.spec.getUpdateBuilder().setAutoRevert(autoRevert);
+    storeChangeToAService("bad", 1, 1);
+
+    assertThat(job.runSeconds(20)).isEqualTo(3);
+    assertThat(job.getRollout().getDetail()).contains("keeps failing");
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  private void storeChangeToAService(String command, int canaryCount, int maxSurge) {
+    setType(JobType.SYSTEM);
+    job.runRelease("v1");
+    job.spec.setType(JobType.SERVICE).setCount(3);
+    job.spec.getUpdateBuilder().setCanary(canaryCount).setMaxSurge(maxSurge);
+    job.storeRelease(command);
   }
 
   @Test

@@ -76,7 +76,9 @@ public final class CountedClassifier extends SlotClassifier {
     }
     // A rebalance may have stopped the task to free its worker.
     desired &= ~REPLACEABLE.maskIf(inputs.rebalanceSequence() != 0);
-    return (desired & ~REGULAR_ONLY_FLAGS)
+    long canaryFlags =
+        goal.allowsExtraCanaries() ? SlotFlag.CANARY_CANDIDATE.mask | UPDATE_BEGUN.mask : 0;
+    return (desired & (~REGULAR_ONLY_FLAGS | canaryFlags))
         | EXTRA_AVAILABLE.maskIf(!UNAVAILABLE.isIn(desired))
         | EXTRA_UPDATED.maskIf(UPDATED.isIn(desired))
         | EXTRA_OUTDATED.maskIf(OUTDATED.isIn(desired))

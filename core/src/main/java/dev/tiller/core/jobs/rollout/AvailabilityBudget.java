@@ -215,7 +215,7 @@ public final class AvailabilityBudget {
     if (allowsStop(limit)) {
       return SlotDownloads.describeWait(table);
     }
-    if (spareCount < surgeCount && goal.isFallbackDisabled()) {
+    if (spareCount < surgeCount && goal.isFallbackDisabled() && getRolloutAllowance() == 0) {
       return "the previous version cannot start in an extra slot; set canary or max_surge to 0";
     } else if (spareCount < surgeCount) {
       return "%d of %d extra slots are healthy, and max_surge is %d"
@@ -248,7 +248,7 @@ public final class AvailabilityBudget {
       return 0;
     }
     int waitingCount =
-        countWaitingUpdates()
+        (goal.allowsExtraCanaries() ? countExtraCanarySlots() : countWaitingUpdates())
             + countWaitingSlots(SlotFlag.DRAINING)
             + countWaitingSlots(SlotFlag.MISPLACED)
             + countWaitingSlots(SlotFlag.UNBALANCED);
@@ -272,6 +272,14 @@ public final class AvailabilityBudget {
       }
     }
     return limit;
+  }
+
+  /** A canary in an extra slot uses up the rollout's allowance, and must still keep that slot. */
+  private int countExtraCanarySlots() {
+    long regularCanaryCount =
+        table.streamIndexes(SlotFlag.UPDATE_BEGUN).takeWhile(index -> !goal.isExtra(index)).count();
+    return Math.clamp(
+        spec.getUpdate().getCanary() - regularCanaryCount, 0, countWaitingSlots(SlotFlag.OUTDATED));
   }
 
   private int countWaitingUpdates() {

@@ -219,8 +219,8 @@ public final class Rollouts {
     JobState job = goal.job();
     int canaryCount = goal.getSpec().getUpdate().getCanary();
     long firstVersion = job.record().getRollout().getVersion();
-    return areAllSlotsUpdated()
-        && table.getCount(SlotFlag.UPDATED) <= canaryCount
+    return countUpdatedSlots(table) >= Math.max(1, countSlots())
+        && countSlots() <= canaryCount
         && !table.hasAny(INELIGIBLE_FLAGS)
         && rollout.getSlotCount() <= canaryCount
         && job.findVersion(firstVersion) != null
@@ -240,7 +240,7 @@ public final class Rollouts {
 
   /** A job may have fewer usable slots than {@code canary}. */
   private boolean areCanariesUpdated() {
-    int updatedCount = table.getCount(SlotFlag.UPDATED);
+    int updatedCount = countUpdatedSlots(table);
     return updatedCount >= goal.getSpec().getUpdate().getCanary()
         || (updatedCount > 0 && !table.hasAny(UNFINISHED_FLAGS));
   }
@@ -253,15 +253,9 @@ public final class Rollouts {
       // A job without slots has nothing to fail.
       return hasAwaited && !table.hasAny(SlotFlag.REGULAR.mask | INELIGIBLE_FLAGS);
     }
-    // Without an extra task to cover for it, max_surge lets no healthy task become a canary.
-    boolean hasAllUsableSlots =
-        !table.hasAny(UNFINISHED_FLAGS)
-            || (goal.isFallbackDisabled()
-                && table.getExtraCount() > 0
-                && table.getCount(SlotFlag.UNAVAILABLE) == 0);
     return healthyCount >= goal.getSpec().getUpdate().getCanary()
         || (healthyCount == table.getCount(SlotFlag.UPDATE_BEGUN)
-            && (hasAwaited || hasAllUsableSlots));
+            && (hasAwaited || !table.hasAny(UNFINISHED_FLAGS)));
   }
 
   private boolean isStable() {
