@@ -80,6 +80,23 @@ class CanaryTest {
     assertThat(job.getStatus()).isEqualTo(AWAITING_PROMOTION);
   }
 
+  /** N1480. The first version has had no slot, so a failing slot cannot return to it. */
+  @Test
+  void failingSystemCanaryWithoutAFallbackLetsNoFurtherOneStart() {
+    job.makeSystemJob();
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(2_000);
+    job.runRelease("v1");
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(100);
+    job.submitRelease("bad");
+    assertThat(job.getRollout().getFallbackDisabled()).isTrue();
+
+    job.runSeconds(20);
+
+    assertThat(job.getJob().slots().toList()).hasSize(1);
+    job.runSeconds((int) (RolloutFixture.DEADLINE_MILLIS / 1_000));
+    assertThat(job.getStatus()).isEqualTo(FAILED);
+  }
+
   @Test
   void systemCanaryOutlastsAnOutageOfAllWorkers() {
     job.makeSystemJob();

@@ -85,9 +85,9 @@ public final class PerWorkerClassifier extends SlotClassifier {
     boolean failing =
         FAILING.isIn(flags)
             || (slot != null && failed && slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT);
-    // A failing slot is no canary, so that another worker is tried.
-    return (flags
-            & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | UPDATE_BEGUN.maskIf(failing)))
+    // A failing slot that can return to the old version is no canary, so another worker is tried.
+    long canaryFlag = UPDATE_BEGUN.maskIf(failing && !goal.isFallbackDisabled());
+    return (flags & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | canaryFlag))
         | AWAITED.maskIf(STARTING.isIn(flags) && !failed)
         | FAILING_EXEMPT.maskIf(failing)
         | FAILED_ON_NEW_WORKER.maskIf(failed && isNewWorker(index));
