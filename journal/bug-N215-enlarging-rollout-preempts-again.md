@@ -21,8 +21,9 @@ That search prefers, among equal victims, the worker that lacks the least.
 to one where the job already awaited others. A job can now extend its hold, so the number of victims decides first. The case `50, 100, 0, 110` of that test showed 150 for a preview of 156 before.
 It replaces 100 slots at a time, because with 10 or fewer it takes too long for CI; with 10 it passed too.
 
-**What remains.** Each step preempts the fewest tasks, but slots can move between workers, which changes how they pack. The preview replaces all slots at once, so its count can differ:
-9 for 10 and 19 for 18 in the two tests of `JobPreviewTest` that are expected to fail, and 150 for 173 on 50 workers with 30 slots at a time.
+**What remains.** Each step preempts the fewest tasks, but slots can move between workers, which changes how they pack. A preview that replaced all slots at once showed
+9 for 10 and 19 for 18, and 150 for 173 on 50 workers with 30 slots at a time. Since [N1481](bug-N1481-plan-passes-a-stalled-rollout.md) it follows the steps. It was then exact in 39 of 48 rollouts, including all with `max_parallel` 1 or 2,
+and at worst showed 32 for 41. `JobPreviewTest.parallelRolloutOnSeveralWorkersPreemptsAsManyAsItsPreview`, with 10 for 11, is expected to fail.
 
 **No preview can be exact.** The count depends on the order in which tasks exit and start. From one state, six random orders made the first of those rollouts preempt 9, 10 or 12 tasks, and the second 18 or 19.
 

@@ -1,5 +1,7 @@
 package dev.tiller.core.controller;
 
+import static dev.tiller.core.controller.RolloutSimulation.isActive;
+
 import dev.tiller.core.controller.commands.JobCommands;
 import dev.tiller.core.controller.commands.NamespaceCommands;
 import dev.tiller.core.controller.queue.SharedJobQueue;
@@ -41,7 +43,7 @@ import java.util.TreeMap;
 
 /**
  * What submitting a spec would do once its rollout has finished. It runs the real scheduler on a
- * copy of the state, in which tasks stop at once and those of extra slots are healthy at once.
+ * copy of the state, in which tasks stop at once and new ones are healthy at once.
  *
  * @param result what the submission would return
  * @param replacedCount slots whose task would be replaced
@@ -62,8 +64,6 @@ public record JobPreview(
     String blockedReason,
     Map<String, Integer> taskCountsByWorker) {
 
-  private static final int MAX_ROUND_COUNT = 20;
-
   /** Takes time in proportion to the cluster's workers and the job's tasks. */
   public static JobPreview previewJob(ClusterState state, JobSpec spec, long wallMillis) {
     return previewJob(state, spec, wallMillis, () -> {});
@@ -72,203 +72,37 @@ public record JobPreview(
   /** Calls {@code checkCancellation} between bounded steps. An exception of it ends the preview. */
   public static JobPreview previewJob(
       ClusterState state, JobSpec spec, long wallMillis, Runnable checkCancellation) {
-    JobPreview preview = simulateRollout(state, spec, 0, wallMillis, checkCancellation);
-    int maxParallel = spec.getUpdate().getMaxParallel();
-    if (spec.getType() != JobType.SERVICE
-        || maxParallel == 0
-        || spec.getUpdate().getMaxSurge() > 0
-        || preview.replacedCount() == 0
-        || preview.createdCount() + preview.blockedCount() < maxParallel) {
-      return preview;
-    }
-    // Empty slots that fit only after a replacement can use up maxParallel, which forbids it.
-    JobPreview limited = simulateRollout(state, spec, maxParallel, wallMillis, checkCancellation);
-    return limited.replacedCount() == 0
-            && limited.stoppedCount() == 0
-            && limited.blockedCount() >= maxParallel
-        ? limited
-        : preview;
-  }
-
-  /** With a {@code maxParallel} above 0, it simulates only the rollout's first step. */
-  private static JobPreview simulateRollout(
-      ClusterState state,
-      JobSpec spec,
-      int maxParallel,
-      long wallMillis,
-      Runnable checkCancellation) {
-    ProposedState proposed = new ProposedState(state, 0, 0);
-    proposed.setTime(0, wallMillis);
-    var counters = new ControllerCounters(_ -> {});
-    var work = new WorkQueue(proposed, counters.shares);
-    SharedJobQueue queue = new SharedJobQueue(proposed, work);
-    InlinePlanners planners =
-        new InlinePlanners(proposed, new Random(0)) {
-          // Victims and other waiting jobs get no plan, or it would schedule the whole queue.
-          @Override
-          public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
-            super.sendEvaluations(
-                serverId,
-                evaluations.stream()
-                    .map(evaluation ->
-                        evaluation.getJobName().equals(spec.getName())
-                            ? evaluation
-                            : limitToAwaitedTasks(evaluation))
-                    .filter(evaluation ->
-                        evaluation.getJobName().equals(spec.getName())
-                            || evaluation.getTaskCount() > 0)
-                    .toList());
-          }
-        };
-    WorkRounds scheduler =
-        new WorkRounds(
-            proposed, queue, work, new Steps(proposed, StepListener.NONE), planners, counters);
-    planners.setPlanReceiver(scheduler.getPlacements()::addPlan);
-    PutJob.Builder command = PutJob.newBuilder().setSpec(spec);
-    CommandResult result =
-        NamespaceCommands.decideWithinLimits(
-            proposed,
-            Command.newBuilder().setPutJob(command).build(),
-            put -> new JobCommands(proposed, queue).putJob(put.getPutJob()));
-    int preemptedCount = 0;
+    var simulation = new RolloutSimulation(state, spec, wallMillis, checkCancellation);
+    CommandResult result = simulation.submitSpec();
     if (result.getCode() == CommandResult.Code.APPLIED) {
-      JobSpec.Builder simulatedSpec = command.getSpecBuilder();
-      simulatedSpec.getUpdateBuilder().setMaxParallel(maxParallel).setCanary(0);
-      proposed.restartAt(state);
-      new JobCommands(proposed, queue).putJob(command.build());
-      preemptedCount = runScheduler(state, proposed, scheduler, spec.getName(), checkCancellation);
-      int extraCount = reportExtraTasksHealthy(proposed, spec.getName());
-      if (extraCount > 0) {
-        // With fewer extra slots than max_surge, the rollout would take many rounds to the same
-        // end.
-        simulatedSpec.getUpdateBuilder().setMaxSurge(extraCount);
-        new JobCommands(proposed, queue).putJob(command.build());
-        queue.markDirty(spec.getName());
-        preemptedCount +=
-            runScheduler(state, proposed, scheduler, spec.getName(), checkCancellation);
-      }
+      simulation.replaceAllSlots();
     }
-    return compareStates(state, proposed.getState(), spec.getName(), result, preemptedCount);
-  }
-
-  /** Another job must be planned for its holds to end, but it must preempt nothing further. */
-  private static Evaluation limitToAwaitedTasks(Evaluation evaluation) {
-    int taskCount =
-        evaluation.getKind() == Evaluation.Kind.TASKS
-            ? Math.min(evaluation.getTaskCount(), evaluation.getAwaitedTaskCount())
-            : 0;
-    return evaluation.toBuilder().setTaskCount(taskCount).build();
-  }
-
-  /** Returns how many of the extra slots for the job's rollout have a task. */
-  private static int reportExtraTasksHealthy(ProposedState proposed, String jobName) {
-    JobState job = Objects.requireNonNull(proposed.getState().findJob(jobName));
-    JobWrite.Builder write = JobWrite.newBuilder().setName(jobName);
-    int count = job.getSpec().getCount();
-    for (int index = count + countRolloutExtraSlots(job) - 1; index >= count; index--) {
-      Slot slot = job.slots().get(index);
-      if (slot != null && isActive(slot)) {
-        write.addPutSlots(slot.toBuilder().setTask(slot.getTask().toBuilder().setHealthy(true)));
-      }
+    JobPreview atOnce = compareStates(state, simulation, spec.getName(), result);
+    if (spec.getType() == JobType.BATCH
+        || spec.getGang()
+        || spec.getUpdate().getMaxParallel() == 0
+        || atOnce.replacedCount() + atOnce.stoppedCount() == 0
+        || atOnce.createdCount() + atOnce.blockedCount() + atOnce.preemptedCount() == 0) {
+      return atOnce;
     }
-    if (write.getPutSlotsCount() > 0) {
-      proposed.commitTransaction(write);
-      proposed.sealEntry();
+    // Slots that wait for capacity use up max_parallel, and their order decides the victims.
+    simulation = new RolloutSimulation(state, spec, wallMillis, checkCancellation);
+    if (!simulation.replaceSlotsStepwise()) {
+      return atOnce;
     }
-    return write.getPutSlotsCount();
-  }
-
-  /** Returns how many extra slots the healthy tasks of earlier revisions still wait for. */
-  private static int countRolloutExtraSlots(JobState job) {
-    JobSpec spec = job.getSpec();
-    if (spec.getUpdate().getMaxSurge() == 0 || !JobStrategy.forType(spec.getType()).movesTasks()) {
-      return 0;
-    }
-    long revision = job.getCurrentVersion().getRevision();
-    return (int)
-        job.slots().toList().stream()
-            .filter(slot -> slot.getIndex() < spec.getCount() && isActive(slot))
-            .map(Slot::getTask)
-            .filter(task -> task.getHealthy() && task.getRevision() != revision)
-            .limit(spec.getUpdate().getMaxSurge())
-            .count();
-  }
-
-  /** Returns the number of preempted tasks, without those that stop in {@code initialState}. */
-  private static int runScheduler(
-      ClusterState initialState,
-      ProposedState proposed,
-      WorkRounds scheduler,
-      String jobName,
-      Runnable checkCancellation) {
-    int preemptedCount = 0;
-    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      // Retaining the writes would make each garbage collection copy them.
-      Set<String> changedNames = new LinkedHashSet<>();
-      boolean moreWork = true;
-      while (moreWork) {
-        checkCancellation.run();
-        moreWork = scheduler.scheduleJobs(0) || proposed.hasTransactions();
-        proposed
-            .sealEntry()
-            .getTransactionsList()
-            .forEach(transaction ->
-                transaction.getJobWritesList().forEach(write -> changedNames.add(write.getName())));
-      }
-      if (scheduler.getPlacements().isAwaitingVictims(jobName)) {
-        // The job may also wait for tasks that were stopping before the preview.
-        for (WorkerState worker : proposed.getState().getWorkers().toList()) {
-          if (HoldQueues.findPreemptionHold(worker, jobName) != null) {
-            worker.slots().forEach(assigned -> changedNames.add(assigned.jobName()));
-          }
-        }
-      }
-      int endedCount = 0;
-      for (String name : changedNames) {
-        JobState job = proposed.getState().findJob(name);
-        List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(proposed, job);
-        endedCount += ends.size();
-        for (TaskEnd end : ends) {
-          // A gang stops whole if one of its tasks is preempted.
-          boolean isPreempted =
-              end.getReason() == StopReason.PREEMPTED
-                  || (end.getReason() == StopReason.PEER_STOPPED && !name.equals(jobName));
-          preemptedCount += isPreempted && !wasStopping(initialState, end) ? 1 : 0;
-        }
-      }
-      if (endedCount == 0) {
-        break;
-      }
-      scheduler.getPlacements().retryJob(jobName);
-    }
-    return preemptedCount;
-  }
-
-  private static boolean wasStopping(ClusterState state, TaskEnd end) {
-    WorkerState worker = state.findWorker(end.getWorkerId());
-    AssignedSlot assigned = worker == null ? null : worker.findSlotOfTask(end.getTaskId());
-    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), end.getTaskId());
-    return task != null && Slots.isStopping(task);
-  }
-
-  private static List<TaskEnd> endStoppingTasks(ProposedState proposed, JobState job) {
-    // The write would hold every slot of the job, and applying it would copy them all.
-    if (job.slots().toList().stream()
-        .allMatch(slot -> slot.getPredecessorsCount() == 0 && !Slots.isStopping(slot.getTask()))) {
-      return List.of();
-    }
-    JobWrite.Builder write =
-        TaskEnds.endTasks(job, Slots::isStopping, Task::getStopReason, proposed.getWallMillis());
-    proposed.commitTransaction(write);
-    proposed.sealEntry();
-    return write.getEndedTasksList().stream().map(EndedTask::getEnd).toList();
+    JobPreview stepwise = compareStates(state, simulation, spec.getName(), result);
+    // A slot that is unavailable for another reason holds up the simulation, but not for ever.
+    return stepwise.blockedCount() > 0 || stepwise.unchangedCount() == atOnce.unchangedCount()
+        ? stepwise
+        : atOnce;
   }
 
   private static JobPreview compareStates(
-      ClusterState before, ClusterState after, String name, CommandResult result, int preempted) {
+      ClusterState before, RolloutSimulation simulation, String name, CommandResult result) {
+    ClusterState after = simulation.getState();
     JobState oldJob = Objects.requireNonNullElse(before.findJob(name), JobState.createEmpty(name));
     JobState newJob = Objects.requireNonNullElse(after.findJob(name), JobState.createEmpty(name));
-    int oldCount = (int) oldJob.slots().toList().stream().filter(JobPreview::isActive).count();
+    int oldCount = (int) oldJob.slots().toList().stream().filter(RolloutSimulation::isActive).count();
     int createdCount = 0;
     int replacedCount = 0;
     int unchangedCount = 0;
@@ -296,7 +130,7 @@ public record JobPreview(
         replacedCount,
         oldCount - replacedCount - unchangedCount,
         unchangedCount,
-        preempted,
+        simulation.getPreemptedCount(),
         countBlockedSlots(after, newJob, createdCount + replacedCount + unchangedCount),
         newJob.record().getBlockedReason(),
         taskCountsByWorker);
@@ -323,7 +157,9 @@ public record JobPreview(
       int desiredCount =
           Math.min(
               job.getSpec().getCount() - endedCount, JobSpecs.countConcurrentSlots(job.getSpec()));
-      return Math.max(0, desiredCount - placedCount) + countRolloutExtraSlots(job);
+      long emptyExtraCount =
+          RolloutSimulation.listRolloutExtraSlots(job).filter(slot -> !isActive(slot)).count();
+      return Math.max(0, desiredCount - placedCount) + (int) emptyExtraCount;
     }
     int blockedCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {
@@ -334,9 +170,5 @@ public record JobPreview(
       }
     }
     return blockedCount;
-  }
-
-  private static boolean isActive(Slot slot) {
-    return slot.hasTask() && !Slots.isStopping(slot.getTask());
   }
 }

@@ -9,7 +9,13 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.state.ClusterState;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.NamedCounts;
+import dev.tiller.core.model.Resources;
+import dev.tiller.core.model.Task;
+
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +79,7 @@ class JobPreviewTest {
     "3, 0, 0, 110",
     "3, 3, 0, 120",
     "3, 3, 2, 110",
+    "4, 2, 0, 120",
     "50, 100, 0, 110"
   })
   void rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(
@@ -89,13 +96,7 @@ class JobPreviewTest {
   }
 
   @Test
-  @ExpectedToFail("N215: the rollout preempts 24 tasks, and its preview 25")
-  void rolloutThatPacksBetterThanItsPreviewPreemptsAsManyAsThat() {
-    rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(4, 2, 0, 120);
-  }
-
-  @Test
-  @ExpectedToFail("N215: a preview replaces all slots at once, which packs them differently")
+  @ExpectedToFail("N215: the victims depend on the order in which tasks exit and start")
   void parallelRolloutOnSeveralWorkersPreemptsAsManyAsItsPreview() {
     rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(3, 4, 0, 110);
   }
@@ -155,6 +156,65 @@ class JobPreviewTest {
     assertThat(preview.blockedCount()).isEqualTo(expectedBlockedCount);
     fleet.runJob(spec);
     assertThat(fixture.getTasks("web")).hasSize(4 - expectedBlockedCount);
+  }
+
+  /** N1481. Three tasks grow from two units to three, of seats or of 100m of one worker's CPU. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 6, 1, 0, 0, 2",
+    "true, 7, 1, 0, 1, 1",
+    "true, 9, 1, 1, 0, 2",
+    "true, 9, 1, 0, 3, 0",
+    "true, 6, 3, 0, 2, 0",
+    "false, 6, 1, 0, 0, 2",
+    "false, 10, 1, 1, 1, 1"
+  })
+  void previewEndsWhereItsRolloutStalls(
+      boolean usesSeats,
+      int unitCount,
+      int maxParallel,
+      int maxSurge,
+      int expectedReplacedCount,
+      int expectedUnchangedCount) {
+    fleet.addWorkers(1, usesSeats ? 4_000 : 100 * unitCount, "dc1");
+    fixture.decideCommand(
+        Command.newBuilder().setSetClusterResource(NamedCounts.createEntry("seats", unitCount)));
+    JobSpec.Builder spec = createSpec("web", 3, 200);
+    spec.getUpdateBuilder().setMaxParallel(maxParallel).setMaxSurge(maxSurge);
+    Resources.Builder resources = spec.getTaskBuilder().getResourcesBuilder();
+    if (usesSeats) {
+      resources.addClusterResources(NamedCounts.createEntry("seats", 2));
+    }
+    fleet.runJob(spec);
+    if (usesSeats) {
+      resources.setClusterResources(0, NamedCounts.createEntry("seats", 3));
+    } else {
+      resources.setCpuMillis(300);
+    }
+
+    JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), 1);
+
+    assertThat(preview.replacedCount()).isEqualTo(expectedReplacedCount);
+    assertThat(preview.unchangedCount()).isEqualTo(expectedUnchangedCount);
+    assertThat(preview.blockedCount())
+        .isEqualTo(3 - expectedReplacedCount - expectedUnchangedCount);
+    fleet.runJob(spec);
+    List<Task> tasks = fixture.getTasks("web").stream().filter(task -> !task.getExtra()).toList();
+    assertThat(tasks).filteredOn(task -> task.getJobVersion() == 2).hasSize(expectedReplacedCount);
+    assertThat(tasks).filteredOn(task -> task.getJobVersion() == 1).hasSize(expectedUnchangedCount);
+  }
+
+  @Test
+  void disconnectedWorkerDoesNotHoldUpThePreviewOfOtherSlots() {
+    fleet.addWorkers(3, 1_000, "dc1");
+    JobSpec.Builder spec = createSpec("web", 3, 100);
+    spec.getUpdateBuilder().setMaxParallel(1);
+    fleet.runJob(spec);
+    fleet.disconnectWorker(fleet.getTask("web", 0).getWorkerId());
+    spec.setCount(4).getTaskBuilder().setCommand(0, "v2");
+
+    assertThat(JobPreview.previewJob(fixture.getState(), spec.build(), 1).replacedCount())
+        .isEqualTo(2);
   }
 
   /** N588. */
