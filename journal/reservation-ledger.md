@@ -44,7 +44,7 @@ Both seeds pass at 393d576c, and fail at 69bec94a, where they were traced. Ranki
   the restarts for failed health checks, a crash loop prolonged it: 36 s, and then over 37 s. Such a stop no longer counts.
   `BlockedJobTest.reservationBehindAnUnhealthyServiceKeepsNoJobWaitingForLong` fails at the third restart without the fix.
 - **101271** has no hold on any worker. After a restore, jobs are planned one at a time, and job `f` had not had its turn 0.6 s after the release, behind two system jobs. That is more than the checker's eight entries.
-  Why its turn was late was not found, and it is not fixed (N1220).
+  Its turn was late because a planner dropped evaluations ([N1220](bug-N1220-second-request-replaces-the-first.md)).
 
 ## Cost
 

@@ -43,6 +43,20 @@ class PlanningTest extends DirectedTest {
     assertThat(cluster.logChecker.getCreatedTaskCount()).isEqualTo(6);
   }
 
+  /** N1220. The new slots request workers for the stable version and for a canary at once. */
+  @Test
+  void onePlannerAnswersBothRequestsOfAJob() {
+    startCluster(1, 3);
+    JobSpec.Builder spec = Jobs.createService("service", 1);
+    spec.getUpdateBuilder().setCanary(1).setAutoPromote(false).setMaxParallel(1);
+    runJob(spec);
+
+    execute(Jobs.putJob(setCpu(spec.setCount(3), 1_000)));
+
+    assertThat(awaitRunning("service", 3, 5 * SECOND)).isLessThan(25 * MILLISECOND);
+    assertThat(getCounters().evaluationTimeouts.sum()).isZero();
+  }
+
   /**
    * Each retry selects the node that was rejected: https://github.com/hashicorp/nomad/issues/13017
    */

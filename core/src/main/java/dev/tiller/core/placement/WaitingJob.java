@@ -68,6 +68,10 @@ public final class WaitingJob {
   final IntSet failedWorkerIds = new IntLinkedOpenHashSet(0);
 
   public WorkerRequest request;
+
+  /** 0 or 1, and differs from that of the job's other request. It is set before the first search. */
+  int requestIndex;
+
   int peakTaskCount;
 
   /** Set while the job is in {@link BlockedJobs}. */
@@ -266,6 +270,7 @@ public final class WaitingJob {
             .setTaskCount(Math.min(getTaskCount(), MAX_TASKS_PER_EVALUATION))
             .addAllAvoidedWorkerIds(request.avoidedWorkerIds())
             .addAllFailedWorkerIds(failedWorkerIds)
+            .setRequestIndex(requestIndex)
             .setGang(isGang)
             .setHasVacatedWorker(request.hasVacatedWorker())
             .addAllConflictingWorkerIds(conflictingWorkerIds);

@@ -187,6 +187,7 @@ public final class WaitingJobs {
       } else if (!wasBlockedEarlier) {
         updateIndexes(job);
       }
+      job.requestIndex = jobs.size() == 1 ? 0 : 1 - jobs.get(1 - index).requestIndex;
       searches.startSearch(job, /* mayWait= */ wasBlockedEarlier);
     }
     return jobs;

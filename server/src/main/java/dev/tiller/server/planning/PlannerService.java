@@ -50,10 +50,10 @@ public final class PlannerService {
 
   private record Request(int leaderId, long term, Evaluation evaluation, long queuedNanos) {}
 
-  /** A job has at most one evaluation of each kind outstanding, so a newer one replaces it. */
-  private record Key(String jobName, Evaluation.Kind kind) {
+  /** At most one evaluation with each key is outstanding, so a newer one replaces it. */
+  private record Key(String jobName, Evaluation.Kind kind, int requestIndex) {
     static Key of(Evaluation evaluation) {
-      return new Key(evaluation.getJobName(), evaluation.getKind());
+      return new Key(evaluation.getJobName(), evaluation.getKind(), evaluation.getRequestIndex());
     }
   }
 
