@@ -79,6 +79,20 @@ class DownloadTest extends DirectedTest {
         .containsExactly(1L);
   }
 
+  /** N1482. The other workers have the artifact, so only w0 needs the failing download. */
+  @Test
+  void systemJobPassesTheOnlyWorkerThatLacksAnUnavailableArtifact() {
+    systemJobPassesAWorkerWhoseDownloadFails();
+
+    execute(Jobs.putJob(setCommand(createSpec(JobType.SYSTEM, 0, "new", "fail=*"), "v3")));
+    waitForRollout(Status.SUCCEEDED);
+    cluster.runUntilSettled();
+
+    assertThat(getRunning(NAME))
+        .extracting(run -> run.launch.getJobVersion())
+        .containsExactlyInAnyOrder(1L, 3L, 3L, 3L);
+  }
+
   @Test
   void updateThatChangesTheWorkerDownloadsOnTheNewOne() {
     startJob(JobType.SERVICE, 1);

@@ -11,6 +11,7 @@ import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -271,16 +272,22 @@ final class ProgressChecker {
     return task.getRevision() == job.getCurrentVersion().getRevision()
             || isRolloutHeld(job)
             || isBudgetSpent(job)
-            || isDownloadFailing(job, run.machine)
+            || isDownloadFailing(job, slot, run.machine)
         ? null
         : "is outdated";
   }
 
   /** A system job's task keeps running while its worker cannot download for the successor. */
-  private static boolean isDownloadFailing(JobState job, Machine machine) {
+  private static boolean isDownloadFailing(JobState job, Slot slot, Machine machine) {
+    // If it fails on all workers, the rollout can have succeeded on those that had the artifact.
+    boolean wasPassed =
+        job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
+            && slot.getDownload().getStatus() == SlotDownload.Status.FAILED;
     return job.getSpec().getType() == JobType.SYSTEM
         && job.getSpec().getTask().getArtifactsList().stream()
-            .anyMatch(artifact -> artifact.getUrl().endsWith("fail=" + machine.info.getName()));
+            .anyMatch(artifact ->
+                artifact.getUrl().endsWith("fail=" + machine.info.getName())
+                    || (wasPassed && artifact.getUrl().endsWith("fail=*")));
   }
 
   /**
@@ -446,7 +453,12 @@ final class ProgressChecker {
       return false;
     }
     Rollout rollout = job.record().getRollout();
-    return slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()
+    long revision = job.getCurrentVersion().getRevision();
+    boolean wasVacatedForAnotherVersion =
+        slot.getLastEnd().getReason() == StopReason.UPDATED
+            && slot.getDesiredRevision() != revision;
+    return slot.getLastEnd().getRevision() == revision
+        && !wasVacatedForAnotherVersion
         && (slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Task;
 import dev.tiller.simulator.TaskChecker.Run;
@@ -136,6 +137,25 @@ class ProgressCheckerTest extends DirectedTest {
     assertThat(new ProgressChecker(cluster).findProblem())
         .contains("leaves slot=1 empty, although it fits");
     execute(Jobs.stopJob("service", false));
+  }
+
+  /** N1482. The first version fits nowhere, so no slot can fall back to it. */
+  @Test
+  void slotThatAnotherVersionVacatedIsNoCanaryOfAFailedRollout() {
+    startCluster(3, 1);
+    JobSpec.Builder spec = setCpu(Jobs.createService("service", 2), 100_000);
+    spec.getUpdateBuilder().setCanary(1).setAutoPromote(false).setAutoRevert(false);
+    spec.getUpdateBuilder().setMaxParallel(2).setProgressDeadlineMs(5_000);
+    runJob(spec);
+    runJob(setCpu(setCommand(spec, "v2"), 3_000));
+    runJob(setCpu(setCommand(spec, "v3"), 100_000));
+    runJob(setCpu(Jobs.createService("unrelated", 1), 3_000).setPriority(90));
+    runJob(setCpu(setCommand(spec, "v2"), 3_000));
+    cluster.runFor(6 * SECOND);
+
+    assertThat(getJob("service").record().getRollout().getStatus())
+        .isEqualTo(Rollout.Status.FAILED);
+    assertThat(new ProgressChecker(cluster).findProblem()).isNull();
   }
 
   /**
