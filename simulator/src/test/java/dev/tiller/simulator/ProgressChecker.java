@@ -267,7 +267,9 @@ final class ProgressChecker {
       return "has yet to fail";
     }
     if (job.getSpec().getType() != JobType.SYSTEM && slot.getIndex() >= job.getSpec().getCount()) {
-      return task.getExtra() && lacksTasks(job) ? null : "is beyond the count";
+      return task.getExtra() && (lacksTasks(job) || isExtraCanary(job, slot))
+          ? null
+          : "is beyond the count";
     }
     return task.getRevision() == job.getCurrentVersion().getRevision()
             || isRolloutHeld(job)
@@ -275,6 +277,16 @@ final class ProgressChecker {
             || isDownloadFailing(job, slot, run.machine)
         ? null
         : "is outdated";
+  }
+
+  /** Where the old version starts no task, a canary awaits its promotion in an extra slot. */
+  private boolean isExtraCanary(JobState job, Slot slot) {
+    JobSpec spec = job.getSpec();
+    return job.record().getRollout().getStatus() == Rollout.Status.AWAITING_PROMOTION
+        && slot.getTask().getRevision() == job.getCurrentVersion().getRevision()
+        && slot.getIndex() < spec.getCount() + spec.getUpdate().getMaxSurge()
+        && !cluster.logChecker.fallbacks.listCandidates(job).stream()
+            .allMatch(Fallback::startsTasks);
   }
 
   /** A system job's task keeps running while its worker cannot download for the successor. */

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Rollout;
-import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Task;
 import dev.tiller.simulator.TaskChecker.Run;

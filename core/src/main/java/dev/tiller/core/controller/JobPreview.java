@@ -2,43 +2,18 @@ package dev.tiller.core.controller;
 
 import static dev.tiller.core.controller.RolloutSimulation.isActive;
 
-import dev.tiller.core.controller.commands.JobCommands;
-import dev.tiller.core.controller.commands.NamespaceCommands;
-import dev.tiller.core.controller.queue.SharedJobQueue;
-import dev.tiller.core.controller.queue.StepListener;
-import dev.tiller.core.controller.queue.Steps;
-import dev.tiller.core.controller.queue.WorkQueue;
 import dev.tiller.core.decision.BatchRuns;
-import dev.tiller.core.decision.ControllerCounters;
-import dev.tiller.core.decision.ProposedState;
-import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.jobs.JobStrategy;
-import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.core.model.EndedTask;
-import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobWrite;
-import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Task;
-import dev.tiller.core.model.TaskEnd;
-import dev.tiller.core.placement.search.InlinePlanners;
-import dev.tiller.core.planner.HoldQueues;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -102,7 +77,8 @@ public record JobPreview(
     ClusterState after = simulation.getState();
     JobState oldJob = Objects.requireNonNullElse(before.findJob(name), JobState.createEmpty(name));
     JobState newJob = Objects.requireNonNullElse(after.findJob(name), JobState.createEmpty(name));
-    int oldCount = (int) oldJob.slots().toList().stream().filter(RolloutSimulation::isActive).count();
+    int oldCount =
+        (int) oldJob.slots().toList().stream().filter(RolloutSimulation::isActive).count();
     int createdCount = 0;
     int replacedCount = 0;
     int unchangedCount = 0;

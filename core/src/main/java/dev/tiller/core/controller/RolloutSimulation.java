@@ -6,25 +6,21 @@ import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.controller.queue.Steps;
 import dev.tiller.core.controller.queue.WorkQueue;
-import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.jobs.JobStrategy;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.search.InlinePlanners;
 import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.state.AssignedSlot;
@@ -41,8 +37,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.tiller.core.model.UpdatePolicy;
-import java.util.TreeMap;
 
 /** Runs the real scheduler for one job on a copy of the state, and plays the workers. */
 final class RolloutSimulation {
@@ -260,7 +254,10 @@ final class RolloutSimulation {
         StopReason reason = task.getStopReason();
         slot =
             TaskEnds.endTask(
-                job, slot, TaskEnds.createEnd(task, reason, proposed.getWallMillis()).build(), write);
+                job,
+                slot,
+                TaskEnds.createEnd(task, reason, proposed.getWallMillis()).build(),
+                write);
         // A gang stops whole if one of its tasks is preempted.
         boolean isPreempted =
             reason == StopReason.PREEMPTED

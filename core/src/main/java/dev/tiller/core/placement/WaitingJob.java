@@ -69,7 +69,9 @@ public final class WaitingJob {
 
   public WorkerRequest request;
 
-  /** 0 or 1, and differs from that of the job's other request. It is set before the first search. */
+  /**
+   * 0 or 1, and differs from that of the job's other request. It is set before the first search.
+   */
   int requestIndex;
 
   int peakTaskCount;

@@ -4,18 +4,17 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.NamedCounts;
+import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import dev.tiller.core.model.Command;
-import dev.tiller.core.model.NamedCounts;
-import dev.tiller.core.model.Resources;
-import dev.tiller.core.model.Task;
-
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,12 +4,12 @@ import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
 import static dev.tiller.core.controller.RolloutFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
-import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Transaction;

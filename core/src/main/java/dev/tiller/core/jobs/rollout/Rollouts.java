@@ -1,6 +1,5 @@
 package dev.tiller.core.jobs.rollout;
 
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.jobs.JobAction;
 import dev.tiller.core.jobs.JobDecision;
 import dev.tiller.core.jobs.JobEdit;
@@ -21,6 +20,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import org.jspecify.annotations.Nullable;
 

@@ -31,7 +31,14 @@ public final class EarlyPlans {
   public static long hashEvaluation(Evaluation.Builder evaluation) {
     return Digests.hashRecord(
         0,
-        evaluation.clone().clearId().clearRank().clearTokenName().clearReservationCount().clearRequestIndex().build());
+        evaluation
+            .clone()
+            .clearId()
+            .clearRank()
+            .clearTokenName()
+            .clearReservationCount()
+            .clearRequestIndex()
+            .build());
   }
 
   public void addPlan(EarlyPlan plan) {
