@@ -53,6 +53,11 @@ function createRolloutFailure(rollout, revisions) {
   return createNotice(tone, outcome, [cause, detail]);
 }
 
+function describeResources({ cpu, memory, devices = {}, cluster = {} }) {
+  const counts = [devices, cluster].flatMap(Object.entries);
+  return [`${cpu} CPU`, memory, ...counts.map(([name, count]) => `${count} ${name}`)].join(", ");
+}
+
 function createJobSummary(detail, revisions) {
   const { summary: job, definition } = detail;
   const { rollout, namespace } = job;
@@ -70,7 +75,7 @@ function createJobSummary(detail, revisions) {
       Object.entries(job.labels)
         .map(([key, value]) => `${key}=${value}`)
         .join(", "),
-    Resources: `${definition.resources.cpu} CPU, ${definition.resources.memory}`,
+    Resources: describeResources(definition.resources),
     Submitted: formatDateTime(job.updated_at),
     Finished: formatDateTime(detail.finished_at),
     "Next launch": formatDateTime(detail.next_launch_at),

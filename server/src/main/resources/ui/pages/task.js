@@ -24,6 +24,7 @@ export function createTaskPage(_context, taskId) {
       Version: task.job_version,
       Worker: createWorkerLink(task.worker),
       Ports: formatPorts(task.ports),
+      Devices: task.devices?.join(", "),
       Started: formatDateTime(task.started_at),
       "Lease ends": formatDateTime(task.lease_ends_at),
       Ended: formatDateTime(task.ended_at),

@@ -132,6 +132,7 @@ function defineWorkerActions(name) {
     },
     {
       label: "Cordon",
+      permission: "drain",
       isAvailable: (worker) => !worker.cordoned,
       prepare: () => ({
         question: `Place no new task on ${name}? Its tasks keep running.`,
@@ -140,6 +141,7 @@ function defineWorkerActions(name) {
     },
     {
       label: "End cordon",
+      permission: "drain",
       isAvailable: (worker) => worker.cordoned,
       prepare: () => ({
         question: `End the cordon of ${name}?`,
@@ -148,6 +150,11 @@ function defineWorkerActions(name) {
     },
   ];
 }
+
+const describeDevices = ({ devices = {}, used_devices: usedDevices = {} }) =>
+  Object.entries(devices)
+    .map(([kind, count]) => `${usedDevices[kind] ?? 0}/${count} ${kind} in use`)
+    .join(", ");
 
 export function createWorkerPage(context, name) {
   const summary = createElement("div", { class: "contents" }, createHeading(name));
@@ -178,6 +185,7 @@ export function createWorkerPage(context, name) {
       Address: worker.address,
       CPU: createCpuAllocation(worker),
       Memory: createMemoryAllocation(worker),
+      Devices: describeDevices(worker),
       "Drain deadline": formatDateTime(detail.drain_deadline),
       Fault: detail.fault?.reason,
       "Avoided until": formatDateTime(detail.fault?.retry_at),

@@ -41,7 +41,7 @@ class WebUiTest {
   static void startClusterAndBrowser() throws Exception {
     cluster =
         new DevCluster(
-            directory, "--servers=1", "--workers=1", "--base-port=" + FreePorts.findBasePort(200));
+            directory, "--servers=1", "--workers=1", "--worker-option=--device=fpga=/dev/full", "--base-port=" + FreePorts.findBasePort(200));
     String environment = Files.readString(cluster.dataDirectory.resolve("env"));
     address = findVariable(environment, "TILLER_ADDR");
     token = findVariable(environment, "TILLER_TOKEN");
@@ -817,6 +817,38 @@ class WebUiTest {
     } finally {
       cluster.cli.runSuccessfully("worker", "drain", "--cancel", "worker-1");
     }
+  }
+
+  /** N1545. */
+  @Test
+  void drainPermissionStartsAndEndsACordon() throws Exception {
+    switchToken("patcher", "--role=read", "--permission=drain");
+    browser.driver.get(address + "/ui/#/workers/worker-1");
+    try {
+      confirmAction("Cordon");
+      confirmAction("End cordon");
+
+      waitForAssertion(() ->
+          assertThat(browser.readTexts(".actions button")).containsExactly("Drain", "Cordon"));
+    } finally {
+      cluster.cli.runSuccessfully("worker", "uncordon", "worker-1");
+    }
+  }
+
+  /** N1546. */
+  @Test
+  void devicesAreShownForTheJobItsTaskAndItsWorker() throws Exception {
+    cluster.cli.runSuccessfully("resource", "put", "seats", 2);
+    submitJobs(
+        "{name: accelerated, command: [sleep, '1000'], resources: {cpu: 10m, memory: 16MiB, devices: {fpga: 1}, cluster: {seats: 2}}}");
+    browser.driver.get(address + "/ui/#/jobs/accelerated");
+
+    browser.waitForText(".properties", "1/1 running", "10m CPU, 16MiB, 1 fpga, 2 seats");
+    browser.clickLink(cluster.cli.readJson("task", "list", "--job=accelerated").at("/0/id").asString());
+    browser.waitForText(".properties", "Devices /dev/full");
+    browser.clickLink("worker-1");
+    browser.waitForText(".properties", "Devices 1/1 fpga in use");
+    cluster.cli.runSuccessfully("job", "stop", "--purge", "accelerated");
   }
 
   @Test
