@@ -41,7 +41,11 @@ class WebUiTest {
   static void startClusterAndBrowser() throws Exception {
     cluster =
         new DevCluster(
-            directory, "--servers=1", "--workers=1", "--worker-option=--device=fpga=/dev/full", "--base-port=" + FreePorts.findBasePort(200));
+            directory,
+            "--servers=1",
+            "--workers=1",
+            "--worker-option=--device=fpga=/dev/full",
+            "--base-port=" + FreePorts.findBasePort(200));
     String environment = Files.readString(cluster.dataDirectory.resolve("env"));
     address = findVariable(environment, "TILLER_ADDR");
     token = findVariable(environment, "TILLER_TOKEN");
@@ -844,7 +848,8 @@ class WebUiTest {
     browser.driver.get(address + "/ui/#/jobs/accelerated");
 
     browser.waitForText(".properties", "1/1 running", "10m CPU, 16MiB, 1 fpga, 2 seats");
-    browser.clickLink(cluster.cli.readJson("task", "list", "--job=accelerated").at("/0/id").asString());
+    browser.clickLink(
+        cluster.cli.readJson("task", "list", "--job=accelerated").at("/0/id").asString());
     browser.waitForText(".properties", "Devices /dev/full");
     browser.clickLink("worker-1");
     browser.waitForText(".properties", "Devices 1/1 fpga in use");
