@@ -4,6 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import static org.awaitility.Awaitility.await;
+import dev.tiller.protocol.transport.ServerAddresses;
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.server.secrets.SecretsKey;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import tools.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.JobDefinition;
@@ -39,13 +49,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Opens the files that each release wrote: the configuration and data directory of a one-server
  * cluster, with a snapshot and later log entries, and a backup. Never regenerate these fixtures;
- * add another for each release.
+ * add another for each release. From 0.4.0 on, a fixture also has secrets with their key, and the
+ * responses that the release gave for its data, by path.
  */
 @ParameterizedClass
 @CsvSource({
   "0.1.0, 2027-01-07T22:00:00Z",
   "0.2.0, 2027-01-10T05:00:00Z",
-  "0.3.0, 2027-01-10T05:00:00Z"
+  "0.3.0, 2027-01-10T05:00:00Z",
+  "0.4.0, 2027-01-10T14:58:00Z"
 })
 class DataDirectoryFixtureTest {
   @Parameter(0)
@@ -72,8 +84,8 @@ class DataDirectoryFixtureTest {
   }
 
   @Test
-  void dataDirectoryOpensAndAcceptsWrites() throws IOException {
-    // The fixture holds no keys, and its ports may be in use, so a new cluster supplies both.
+  void dataDirectoryOpensAndAcceptsWrites() throws Exception {
+    // The fixture holds no TLS keys, and its ports may be in use, so a new cluster supplies both.
     List<Member> members = TestCluster.createMembers(1);
     ClusterFiles files =
         ClusterInitializer.initializeCluster(directory.resolve("cluster"), members);
@@ -85,6 +97,9 @@ class DataDirectoryFixtureTest {
         fixtureDirectory.resolve("admin-token"),
         files.getAdminTokenFile(),
         StandardCopyOption.REPLACE_EXISTING);
+    if (hasResponses()) {
+      Files.copy(getKeyFile(), config.getSecretsKeyFile(), StandardCopyOption.REPLACE_EXISTING);
+    }
     RaftAdmin.forceMembers(
         new DataDirectory.Options(new LocalDisk(config.getRaftDirectory(), directory, 1), 1),
         members);
@@ -98,6 +113,9 @@ class DataDirectoryFixtureTest {
       assertThat(cluster.execute(Api.listTokens()).items())
           .extracting(TokenInfo::name)
           .contains("ci");
+      if (hasResponses()) {
+        assertResponses(cluster, "credential-responses.json");
+      }
       assertThat(cluster.execute(Api.listRepairs()).items()).isEmpty();
       assertThat(cluster.getServer(1).getNode().getCounters().rejectedEntries.sum()).isZero();
 
@@ -115,11 +133,11 @@ class DataDirectoryFixtureTest {
   }
 
   @Test
-  void backupRestores() throws IOException {
+  void backupRestores() throws Exception {
     List<Member> members = TestCluster.createMembers(1);
     ClusterFiles files =
         ClusterInitializer.restoreCluster(
-            directory.resolve("cluster"), members, fixtureDirectory.resolve("backup"));
+            directory.resolve("cluster"), members, fixtureDirectory.resolve("backup"), hasResponses() ? getKeyFile() : null, false);
 
     try (var cluster = new TestCluster(files, members, fixtureTime)) {
       assertFixtureJobs(cluster);
@@ -127,12 +145,66 @@ class DataDirectoryFixtureTest {
   }
 
   /** The job "after-snapshot", and version 2 of "routes", exist only in the log. */
-  private static void assertFixtureJobs(TestCluster cluster) {
+  private void assertFixtureJobs(TestCluster cluster) throws Exception {
     assertThat(cluster.execute(Api.listJobs(null, null, null)).items())
         .extracting(JobSummary::name)
         .containsExactly("after-snapshot", "blocked", "nightly", "report", "routes");
     assertThat(cluster.execute(Api.listJobVersions("routes")).items())
         .extracting(JobRevision::version)
         .containsExactly(2L, 1L);
+    if (hasResponses()) {
+      assertResponses(cluster, "responses.json");
+      SecretsKey key = SecretsKey.readFrom(getKeyFile());
+      assertThat(cluster.getServer(1).getNode().getLocalState().getSecrets())
+          .extracting(key::decryptSecret)
+          .contains("fixture value");
+    }
+  }
+
+  private boolean hasResponses() {
+    return !List.of("0.1.0", "0.2.0", "0.3.0").contains(version);
+  }
+
+  private Path getKeyFile() {
+    return fixtureDirectory.resolve(SecretsKey.FILE_NAME);
+  }
+
+  private void assertResponses(TestCluster cluster, String fileName) throws Exception {
+    JsonNode responses = ApiJson.MAPPER.readTree(fixtureDirectory.resolve(fileName));
+    assertThat(responses).isNotEmpty();
+    String url = ServerAddresses.formatHttpUrl(cluster.getMember(1));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (String path : responses.propertyNames()) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(url + path))
+                .header("Authorization", "Bearer " + cluster.getFiles().readAdminToken())
+                .build();
+        String body =
+            await()
+                .pollDelay(Duration.ZERO)
+                .atMost(TestCluster.TIMEOUT)
+                .until(
+                    () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+                    response -> response.statusCode() == 200)
+                .body();
+        assertContainsFields(ApiJson.MAPPER.readTree(body), responses.get(path), path);
+      }
+    }
+  }
+
+  /** A later release may add fields to an object. */
+  private static void assertContainsFields(JsonNode actual, JsonNode expected, String path) {
+    if (expected.isObject()) {
+      for (String name : expected.propertyNames()) {
+        assertContainsFields(actual.path(name), expected.get(name), path + "." + name);
+      }
+    } else if (expected.isArray()) {
+      assertThat(actual).as(path).hasSameSizeAs(expected);
+      for (int index = 0; index < expected.size(); index++) {
+        assertContainsFields(actual.get(index), expected.get(index), path + "[" + index + "]");
+      }
+    } else {
+      assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+    }
   }
 }
