@@ -26,6 +26,8 @@ call_api() {
   [[ ${response##*$'\n'} == 2?? ]]
 }
 
+run_cli() { (source /root/prod/env && /opt/tiller/bin/tiller "$@" --request-timeout 5m); }
+
 matches_response() { call_api "$1" | jq --exit-status "$2"; }
 
 # Arguments: NAME SCRIPT FIELDS. Emulation is slow, so the lease is the longest.
@@ -101,11 +103,68 @@ check_containers() {
   echo "ok: a container on $1 answers on its forwarded port, at the worker's address only"
 }
 
+# Arguments: JOB WORKER FIELDS. The task exceeds both reservations, and then spins at its CPU limit.
+check_usage() {
+  local id
+  submit_job "$1" 'dd if=/dev/zero of=/dev/null bs=100M count=1; while :; do :; done' "$3 + {stop_signal: \"SIGKILL\",
+    resources: {cpu: \"50m\", cpu_limit: \"200m\", memory: \"32MiB\", memory_limit: \"256MiB\"}}"
+  wait_until matches_response "usage?job=$1" '.items[0].usage
+    | .cpu_limit_millis == 200 and .cpu_millis > 100 and .cpu_millis < 300 and .throttled_fraction > 0.5
+      and .memory_limit_bytes == 268435456 and .peak_memory_bytes > 104857600 and .memory_bytes < 33554432'
+  id=$(call_api "jobs/$1/tasks" | jq '.items[0].id')
+  run_cli task top "$1" | grep -E "^$id .* 200m .* 256MiB$"
+  call_api "workers/$2/metrics" | grep "^tiller_task_cpu_throttled_periods_total{.*task_id=\"$id\".*} [1-9]"
+  call_api "jobs/$1" -X DELETE --output /dev/null
+  wait_until matches_response "tasks/$id" .stop_reason
+  matches_response "tasks/$id/usage" '.usage.peak_memory_bytes > 104857600' >/dev/null
+  check_batch_job "$1-killed" 'dd if=/dev/zero of=/dev/null bs=200M count=1' \
+    "$3 + {resources: {cpu: \"2\", memory: \"32MiB\", memory_limit: \"64MiB\"}}" '.stop_reason == "out_of_memory"'
+  id=$(call_api "jobs/$1-killed/tasks" | jq '.items[0].id')
+  matches_response "tasks/$id/usage" '.usage.out_of_memory_kill_count > 0' >/dev/null
+  echo "ok: $1 bursts to its limits, and reports its usage"
+}
+
+# Arguments: JOB_PREFIX FIELDS
+check_devices() {
+  check_batch_job "$1-own" 'head -c 1 "$TILLER_DEVICE_TEST" >/dev/null' \
+    "$2 + {resources: {cpu: \"2\", devices: {test: 1}}}" '.stop_reason == "completed"'
+  check_batch_job "$1-other" '! head -c 1 /dev/test-device' \
+    "$2 + {resources: {cpu: \"2\"}}" '.stop_reason == "completed"'
+}
+
+# Arguments: WORKER
+check_resources() {
+  local placement="{constraints: [{attribute: \"name\", value: \"$1\"}]}"
+  local container="$placement + {image: \"127.0.0.1:5001/test/tools@$(</srv/registry/tools.digest)\"}"
+  check_usage "usage-$1" "$1" "$placement"
+  check_usage "container-usage-$1" "$1" "$container"
+  check_devices "device-$1" "$placement"
+  check_devices "container-device-$1" "$container"
+}
+
+check_backup_timer() {
+  local token
+  token=$(call_api tokens --data '{"name": "backups", "role": "read", "permissions": ["backup"]}' | jq --raw-output .secret)
+  install -m 644 /root/prod/ca.pem /etc/tiller
+  printf '%s\n' TILLER_ADDR=http://127.0.0.1:7400 TILLER_CA_FILE=/etc/tiller/ca.pem "TILLER_TOKEN=$token" |
+    install -m 600 /dev/stdin /etc/tiller/backup.env
+  cp /opt/tiller/systemd/tiller-backup.* /etc/systemd/system/
+  # The timer is persistent, so an old time of its last run makes it fire at once.
+  mkdir -p /var/lib/systemd/timers
+  touch --date '2 hours ago' /var/lib/systemd/timers/stamp-tiller-backup.timer
+  systemctl enable --now --quiet tiller-backup.timer
+  wait_until journalctl --unit tiller-backup.service --grep '^Finished'
+  [[ $(stat --format '%U %a' /var/lib/tiller-backups /var/lib/tiller-backups/* | uniq | paste -sd,) == 'tiller 700,tiller 600' ]]
+  /opt/tiller/bin/tiller cluster restore --backup "$(ls /var/lib/tiller-backups/* | tail -1)" --dir /root/restored 127.0.0.1 >/dev/null
+  echo "ok: the timer writes a private backup, which restores"
+}
+
 systemctl start multi-user.target
 systemctl --version | head -1
 [[ $(stat --file-system --format=%T /sys/fs/cgroup) == cgroup2fs ]]
 grep -E '^pas(st|ta) \(enforce\)$' /sys/kernel/security/apparmor/profiles
 ip address add 10.0.2.15/24 dev eth0 && ip link set eth0 up && ip route add default via 10.0.2.2
+mknod --mode 666 /dev/test-device c 1 5
 mkdir -p /srv/registry
 sleep infinity | /root/test-registry.sh /srv/registry 5001 tools &
 
@@ -114,7 +173,7 @@ useradd --system --home-dir /var/lib/tiller tiller
 mkdir -p /var/lib/tiller && mv /root/prod/server-1 /var/lib/tiller/server
 chown -R tiller: /var/lib/tiller
 install -D -m 600 /root/prod/join-token /etc/tiller/join-token
-printf '%s\n' TILLER_SERVERS=127.0.0.1 'TILLER_WORKER_OPTIONS=--name root' \
+printf '%s\n' TILLER_SERVERS=127.0.0.1 'TILLER_WORKER_OPTIONS=--name root --device test=/dev/test-device' \
   REGISTRY_AUTH_FILE=/srv/registry/auth.json >/etc/tiller/worker.env
 cp /opt/tiller/systemd/*.service /etc/systemd/system/
 systemctl enable --now --quiet tiller-server tiller-worker
@@ -123,6 +182,8 @@ echo "ok: the server starts with /tmp mounted noexec"
 
 check_restarts root 0
 check_containers root
+check_resources root
+check_backup_timer
 # The unit of the times is 10 ms, so 40 is expected and 400 is unlimited. On an overloaded
 # host, the time for which a virtual processor waits counts too.
 check_batch_job cpu-limit \
@@ -153,13 +214,14 @@ cat >/etc/systemd/user/tiller-worker.service <<END
 [Service]
 Environment=REGISTRY_AUTH_FILE=/srv/registry/auth.json
 ExecStart=/opt/tiller/bin/tiller worker --servers 127.0.0.1 --name ordinary --ports 30000-30999 \
-  --data-dir %h/worker --join-token-file /etc/tiller/join-token
+  --device test=/dev/test-device --data-dir %h/worker --join-token-file /etc/tiller/join-token
 END
 install -m 644 /root/prod/join-token /etc/tiller
 loginctl enable-linger ordinary
 wait_until systemctl --user --machine=ordinary@ start tiller-worker
 check_restarts ordinary 1000 --user --machine=ordinary@
 check_containers ordinary
+check_resources ordinary
 check_batch_job private-files \
   'echo >>/opt/tiller/bin/tiller; [ -z "$(cat /home/ordinary/key /opt/app/key)" ]' \
   '{constraints: [{attribute: "name", value: "ordinary"}]}' '.stop_reason == "completed"'

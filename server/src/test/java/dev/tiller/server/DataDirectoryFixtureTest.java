@@ -3,19 +3,11 @@ package dev.tiller.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-
 import static org.awaitility.Awaitility.await;
-import dev.tiller.protocol.transport.ServerAddresses;
-import dev.tiller.client.json.ApiJson;
-import dev.tiller.server.secrets.SecretsKey;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
-import tools.jackson.databind.JsonNode;
+
 import com.google.common.io.MoreFiles;
 import dev.tiller.client.Api;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobSummary;
@@ -24,18 +16,25 @@ import dev.tiller.client.model.TaskState;
 import dev.tiller.client.model.TokenInfo;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.log.driver.RaftAdmin;
 import dev.tiller.server.log.storage.DataDirectory;
 import dev.tiller.server.log.storage.LocalDisk;
+import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Opens the files that each release wrote: the configuration and data directory of a one-server
@@ -137,7 +137,11 @@ class DataDirectoryFixtureTest {
     List<Member> members = TestCluster.createMembers(1);
     ClusterFiles files =
         ClusterInitializer.restoreCluster(
-            directory.resolve("cluster"), members, fixtureDirectory.resolve("backup"), hasResponses() ? getKeyFile() : null, false);
+            directory.resolve("cluster"),
+            members,
+            fixtureDirectory.resolve("backup"),
+            hasResponses() ? getKeyFile() : null,
+            false);
 
     try (var cluster = new TestCluster(files, members, fixtureTime)) {
       assertFixtureJobs(cluster);
