@@ -69,9 +69,7 @@ class DownloadTest extends DirectedTest {
 
   @Test
   void systemJobPassesAWorkerWhoseDownloadFails() {
-    startJob(JobType.SYSTEM, 0);
-    execute(Jobs.putJob(createSpec(JobType.SYSTEM, 0, "new", "fail=w0")));
-    waitForRollout(Status.SUCCEEDED);
+    updateSystemJobExceptOnFirstWorker();
 
     assertDownloadsPrecedeStops(3);
     assertThat(cluster.tasks.getRunning(cluster.machines.getFirst()))
@@ -79,10 +77,16 @@ class DownloadTest extends DirectedTest {
         .containsExactly(1L);
   }
 
+  private void updateSystemJobExceptOnFirstWorker() {
+    startJob(JobType.SYSTEM, 0);
+    execute(Jobs.putJob(createSpec(JobType.SYSTEM, 0, "new", "fail=w0")));
+    waitForRollout(Status.SUCCEEDED);
+  }
+
   /** N1482. The other workers have the artifact, so only w0 needs the failing download. */
   @Test
   void systemJobPassesTheOnlyWorkerThatLacksAnUnavailableArtifact() {
-    systemJobPassesAWorkerWhoseDownloadFails();
+    updateSystemJobExceptOnFirstWorker();
 
     execute(Jobs.putJob(setCommand(createSpec(JobType.SYSTEM, 0, "new", "fail=*"), "v3")));
     waitForRollout(Status.SUCCEEDED);
