@@ -90,6 +90,27 @@ class GangPlacementTest {
     assertThat(fixture.getTasks("gang")).hasSize(2);
   }
 
+  /** N1484. No planner answers, so the gang's search does not end. */
+  @Test
+  void wokenGangThatLosesItsRoomKeepsNoLaterJobWaiting() {
+    fleet.addWorkers(1, 1000, "dc1");
+    fleet.addWorkers(1, 1000, "dc2");
+    JobSpec.Builder other = createBatch("other", 1, 1000);
+    JobSpec.Builder later = createBatch("later", 1, 1000);
+    other.getPlacementBuilder().addDatacenters("dc1");
+    later.getPlacementBuilder().addDatacenters("dc1");
+    fleet.runJob(other);
+    fleet.runJob(createGang("gang", 2, 1000));
+    fleet.runJob(later);
+    fixture.plannerIds = List.of(2);
+    completeTasks("other", 1);
+    assertThat(fixture.getTasks("later")).isEmpty();
+
+    fleet.drainWorker(1, 1_000);
+
+    assertThat(fixture.getTasks("later")).hasSize(1);
+  }
+
   /** The planner's snapshot has room on every worker, of which other jobs have since taken some. */
   @ParameterizedTest
   @CsvSource({"1, 4", "3, 0"})

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Wakes a blocked gang once the workers together have room for it. Gangs with equal tasks and
- * workers share one count of that room. A woken gang has a claim until its search has ended.
+ * workers share one count of that room. A woken gang has a claim until its search has ended, or
+ * its room is gone.
  */
 public final class WaitingGangs {
   /**
@@ -191,7 +192,7 @@ public final class WaitingGangs {
       if (count != oldCount) {
         group.fits.setExactCount(workerId, count);
       }
-      if (count > oldCount) {
+      if (count > oldCount || (count < oldCount && group.wokenGang != null)) {
         changedGroups.add(group);
       }
     }
@@ -221,6 +222,11 @@ public final class WaitingGangs {
   public void wakeGangs() {
     while (!changedGroups.isEmpty()) {
       Group group = changedGroups.removeFirst();
+      WaitingJob woken = group.wokenGang;
+      if (woken != null && group.fits.getTotalCount() < woken.getTaskCount()) {
+        group.wokenGang = null;
+        claims.setClaim(woken, 0);
+      }
       var query = new FitTree.Query(toDemand(group.fits.getTotalCount()), Long.MAX_VALUE);
       WaitingJob gang = group.wokenGang == null ? group.gangs.findFirstFit(query, _ -> true) : null;
       proposed.addWork(query.visitCount);
