@@ -18,6 +18,7 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -255,19 +256,35 @@ final class FairnessChecker {
     int missingCount =
         gang.getSpec().getCount()
             - state.getWorkers().toList().stream()
-                .filter(other -> other.id() != worker.id() && isUsable(other, gang.name()))
-                .mapToInt(other -> countFits(other, gang, none))
+                .filter(other -> other.id() != worker.id() && isReady(other))
+                .mapToInt(other -> countFits(other, gang, getHeldResources(other, gang.name())))
                 .sum();
     return countFits(worker, gang, none) >= missingCount
         && countFits(worker, gang, job.getSpec().getTask().getResources()) < missingCount;
   }
 
+  /** Returns what the worker's holds keep from {@code jobName}, unless its own is the first. */
+  private static Resources getHeldResources(WorkerState worker, String jobName) {
+    WorkerUsage held =
+        isUsable(worker, jobName)
+            ? WorkerUsage.NONE
+            : HoldQueues.sumDemand(worker, HoldQueues.listHolds(worker));
+    return Resources.newBuilder()
+        .setCpuMillis(held.cpuMillis())
+        .setMemoryMib(held.memoryMib())
+        .build();
+  }
+
   private static boolean isUsable(WorkerState worker, String jobName) {
+    return isReady(worker)
+        && (!worker.worker().hasHold() || worker.worker().getHold().getJobName().equals(jobName));
+  }
+
+  private static boolean isReady(WorkerState worker) {
     return worker.status() == Worker.Status.READY
         && !worker.isDraining()
         && !worker.isExiting()
-        && !worker.worker().hasFault()
-        && (!worker.worker().hasHold() || worker.worker().getHold().getJobName().equals(jobName));
+        && !worker.worker().hasFault();
   }
 
   /** Returns how many tasks of {@code job} fit beside the worker's tasks and {@code added}. */

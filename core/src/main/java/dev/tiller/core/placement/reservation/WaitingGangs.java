@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Wakes a blocked gang once the workers together have room for it. Gangs with equal tasks and
- * workers share one count of that room. A woken gang has a claim until its search has ended, or
- * its room is gone.
+ * workers share one count of that room. A woken gang has a claim until its search has ended, or its
+ * room is gone.
  */
 public final class WaitingGangs {
   /**
