@@ -4,9 +4,11 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader is the primary gateway of no worker while two other servers serve. */
 class LeaderOffloadTest extends DirectedTest {
@@ -113,6 +115,30 @@ class LeaderOffloadTest extends DirectedTest {
     assertThat(machine.getAgent().getPrimaryServerId()).isEqualTo(standbyId).isNotEqualTo(leaderId);
     healPrimary.run();
     healStandby.run();
+  }
+
+  /** Each worker has a standby on a follower that does not lag. */
+  @Test
+  @ExpectedToFail(
+      value = "N1160: workers take the offer of the leader to replace a lagging follower",
+      withExceptions = AssertionError.class)
+  void workersOfALaggingFollowerMoveToOtherFollowers() {
+    startCluster(5, WORKER_COUNT);
+    cluster.runFor(200 * SECOND);
+    int leaderId = cluster.findLeader().id;
+
+    long maxCount = 0;
+    for (Server follower : cluster.getFollowers()) {
+      Runnable resume = MinorityFault.STUCK_REPLICA.inject(cluster, follower);
+      for (int count = 0; count < 30; count++) {
+        cluster.runFor(100 * MILLISECOND);
+        maxCount = Math.max(maxCount, Collections.frequency(listPrimaryIds(), leaderId));
+      }
+      resume.run();
+      cluster.runFor(30 * SECOND);
+    }
+
+    assertThat(maxCount).isZero();
   }
 
   private Runnable delayMessages(Machine machine, int serverId, long delayNanos) {

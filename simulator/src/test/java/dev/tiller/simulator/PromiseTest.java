@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases outlast a log that commits nothing while a majority answers, and P3 holds meanwhile. */
 class PromiseTest extends DirectedTest {
@@ -268,6 +269,30 @@ class PromiseTest extends DirectedTest {
     assertThat(cluster.getState().getClusterInfo().getFormerPromiseTermsList()).isEmpty();
     founder.start();
     resume.run();
+  }
+
+  /** Its later grants have the new voters, so the former ones can promise it nothing. */
+  @Test
+  @ExpectedToFail(
+      value = "N1000: the servers do not know which terms a worker has, and wait for max_lease",
+      withExceptions = AssertionError.class)
+  void workerThatRenewedUnderTheNewVotersIsReplacedAfterItsLease() {
+    startCluster(1, 2);
+    runJob(Jobs.createService("service", 1));
+    cluster.operator.addServer(0, true);
+    cluster.operator.addServer(0, true);
+    cluster.runUntilSettled();
+    cluster.runFor(15 * SECOND);
+    Server founder = cluster.getServer(1);
+    founder.crashProcess(true);
+    Runnable resume = getRunning("service").getFirst().machine.pauseAgent();
+
+    cluster.runFor(40 * SECOND);
+    int runCount = getRuns("service").size();
+    founder.start();
+    resume.run();
+
+    assertThat(runCount).isEqualTo(2);
   }
 
   @Test

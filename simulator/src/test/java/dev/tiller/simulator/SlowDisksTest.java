@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster whose disks are all slow keeps its leader and its tasks, and elects in one term. */
 class SlowDisksTest extends DirectedTest {
@@ -55,6 +56,28 @@ class SlowDisksTest extends DirectedTest {
     assertThat(getRuns("service")).hasSize(4);
     cluster.servers.forEach(server -> server.disk.syncNanos = 0);
     undo.run();
+  }
+
+  /** A leader with uncompiled code stalls like this, for far less time than an election takes. */
+  @Test
+  @ExpectedToFail(
+      value = "N1181: the first stall of a new leader's thread causes a second election",
+      withExceptions = AssertionError.class)
+  void newLeaderStaysThroughAStallThatIsShorterThanAnElection() {
+    startWithSlowDisks(5, 800);
+    Server leader = cluster.findLeader();
+    long term = cluster.committedLog.getLastTerm();
+    leader.crashProcess(true);
+    awaitOtherLeader(leader, 15 * SECOND);
+
+    Runnable resume = MinorityFault.STUCK_REPLICA.inject(cluster, cluster.findLeader());
+    cluster.runFor(1_100 * MILLISECOND);
+    resume.run();
+    cluster.runFor(15 * SECOND);
+    cluster.servers.forEach(server -> server.disk.syncNanos = 0);
+    leader.start();
+
+    assertThat(cluster.committedLog.getLastTerm()).isEqualTo(term + 1);
   }
 
   @ParameterizedTest

@@ -2,7 +2,10 @@ package dev.tiller.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
@@ -20,7 +23,10 @@ import dev.tiller.server.context.NodeStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,9 +36,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerListenerTest {
   private static final String HOST = "127.0.0.1";
+  private static final int MAX_CONNECTION_COUNT = 32;
   private static final ByteString OUTPUT = ByteString.copyFrom(new byte[256 << 10]);
 
   private static final LogRequest REQUEST = LogRequest.newBuilder().setWorkerName("worker").build();
@@ -84,7 +92,7 @@ class WorkerListenerTest {
                 null,
                 new WorkerTrust(() -> null),
                 connections,
-                new WorkerConnectionLimit(1000),
+                new WorkerConnectionLimit(MAX_CONNECTION_COUNT),
                 relay,
                 null));
   }
@@ -171,6 +179,34 @@ class WorkerListenerTest {
 
     assertThat(result.join().getError())
         .isEqualTo(refusalCount == 1 ? "" : TaskLogRelay.TIMED_OUT.getError());
+  }
+
+  /** The test is skipped if it ran for so long that the sockets may have timed out. */
+  @Test
+  @ExpectedToFail(
+      value = "N810: sockets without a finished handshake count against no limit",
+      withExceptions = AssertionError.class)
+  void unfinishedHandshakesCountAgainstTheLimit() throws IOException {
+    var stopwatch = Stopwatch.createStarted();
+    int openCount = 0;
+    try (Closer closer = Closer.create()) {
+      List<SocketChannel> sockets = new ArrayList<>();
+      for (int index = 0; index < 4 * MAX_CONNECTION_COUNT; index++) {
+        sockets.add(closer.register(SocketChannel.open(new InetSocketAddress(HOST, port))));
+      }
+      // Connections are accepted in order, so any result shows that the server has seen the others.
+      transport
+          .openConnection(HOST, port, workerTls, Limits.WORKER, WorkerListenerTest::createLogSender)
+          .handle((_, _) -> true)
+          .join();
+      for (SocketChannel socket : sockets) {
+        socket.configureBlocking(false);
+        openCount += socket.read(ByteBuffer.allocate(1)) == 0 ? 1 : 0;
+      }
+    }
+
+    assumeTrue(stopwatch.elapsed().toSeconds() < 4);
+    assertThat(openCount).isLessThanOrEqualTo(2 * MAX_CONNECTION_COUNT);
   }
 
   private Connection connectWorker(ConnectionHandler.Factory factory) {
