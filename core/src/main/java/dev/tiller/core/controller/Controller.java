@@ -252,8 +252,21 @@ public final class Controller {
     CommandResult result =
         runGuarded(
             "command:" + command.getKindCase(),
-            () -> Admission.decideWithinBudget(proposed, command, this::decideIfPermitted));
+            () -> decideAndAnnounce(command));
     proposed.setTokenName("");
+    return result;
+  }
+
+  private CommandResult decideAndAnnounce(Command command) {
+    CommandResult result = Admission.decideWithinBudget(proposed, command, this::decideIfPermitted);
+    String jobName = Commands.getJobName(command);
+    JobState job =
+        result.getCode() == Code.APPLIED && queue.isDirty(jobName)
+            ? placements.findUnannouncedSystemJob(proposed.getState(), jobName)
+            : null;
+    if (job != null) {
+      scheduler.getComponents().reconciler().announceSystemJob(job);
+    }
     return result;
   }
 

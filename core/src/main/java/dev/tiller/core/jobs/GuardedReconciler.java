@@ -42,6 +42,11 @@ public final class GuardedReconciler implements Placer.Client {
     return true;
   }
 
+  /** Call it within the decision that has made {@code job} dirty. */
+  public void announceSystemJob(JobState job) {
+    reconciler.announceSystemJob(job);
+  }
+
   @Override
   public List<WorkerRequest> fillSlots(String jobName, long revision, List<Integer> workerIds) {
     return reconciler.fillSlots(jobName, revision, workerIds);

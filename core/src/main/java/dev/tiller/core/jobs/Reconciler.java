@@ -121,6 +121,24 @@ public final class Reconciler {
     }
   }
 
+  /**
+   * Claims capacity for a system job that a command has just started. Its first pass waits for its
+   * flow's turn, and other flows could fill its workers meanwhile.
+   */
+  void announceSystemJob(JobState job) {
+    String name = job.name();
+    JobGoal goal = JobGoal.of(job);
+    if (goal.active() && job.record().getQuarantineReason().isEmpty() && !heldJobs.isJobHeld(job)) {
+      placements.setSystemJob(name, goal.getSpec());
+      placements.announceRequest(name, goal.getSpec(), 0);
+      // The rollback also takes the job out of the queue, so no pass would end the claim.
+      proposed.addUndoAction(() -> {
+        placements.setSystemJob(name, null);
+        placements.setRequests(name, List.of());
+      });
+    }
+  }
+
   /** All partitions share the counted resources, so only a serial step takes any. */
   private JobGoal createGoal(JobState job) {
     JobGoal goal = JobGoal.of(job);

@@ -17,6 +17,7 @@ import dev.tiller.core.placement.search.Moves;
 import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.placement.search.Searches;
 import dev.tiller.core.planner.Ranks;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -73,6 +74,16 @@ public final class PlacementQueue implements PlacementRequests {
    */
   public boolean isSystemJob(String jobName) {
     return waitingJobs.isSystemJob(jobName);
+  }
+
+  /** Returns the job if it is a system job that has neither a request nor a claim yet. */
+  public @Nullable JobState findUnannouncedSystemJob(ClusterState state, String jobName) {
+    JobState job = state.findVisibleJob(jobName);
+    return job != null
+            && job.getSpec().getType() == JobType.SYSTEM
+            && waitingJobs.findJob(jobName) == null
+        ? job
+        : null;
   }
 
   public int getPlanningJobCount() {

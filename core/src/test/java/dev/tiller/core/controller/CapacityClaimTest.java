@@ -7,6 +7,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopJob;
@@ -81,6 +82,41 @@ class CapacityClaimTest {
     }
     assertThat(countSmallTasks(200)).isEqualTo(WORKER_COUNT);
     assertThat(fixture.findTasks(Slots::isStopping)).isEmpty();
+  }
+
+  /** N1521: the jobs' first passes wait for their namespace's small share of the leader's time. */
+  @Test
+  void systemJobClaimsCapacityBeforeItsFirstPass() {
+    fleet.addWorkers(400, 1000, "dc1");
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("infra")));
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team").setWeight(100)));
+    for (int index = 0; index < 20; index++) {
+      fleet.submitJob(createSystemSpec("infra/agent-" + index, 25));
+    }
+    for (int index = 0; index < 400; index++) {
+      fleet.submitJob(createSpec("team/small-" + index, 10, 100));
+    }
+
+    settle();
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(countTasks("infra/agent-" + index)).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void systemJobThatIsStoppedBeforeItsFirstPassClaimsNothing() {
+    fleet.addWorkers(2, 1000, "dc1");
+    fleet.submitJob(createSystemSpec("agent", 100));
+    fleet.submitJob(createSpec("service", 2, 1000));
+    fleet.submitCommand(Command.newBuilder().setStopJob(StopJob.newBuilder().setName("agent")));
+
+    settle();
+
+    assertThat(countTasks("agent")).isZero();
+    assertThat(countTasks("service")).isEqualTo(2);
   }
 
   @Test

@@ -70,6 +70,9 @@ final class CommandStep extends JobStep {
     if (result.getCode() != Code.APPLIED && result.getCode() != Code.UNCHANGED) {
       fork.requireSerial();
     }
+    if (partition.shared.placements().findUnannouncedSystemJob(fork.getState(), jobName) != null) {
+      fork.requireSerial();
+    }
     if (command.hasIdempotencyKey()) {
       CommandRecords.appendRecords(fork, keepUntilMillis, command, result);
     }
