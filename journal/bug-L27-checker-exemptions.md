@@ -35,7 +35,7 @@ They see only requests, faults, starts and stops, and infer when the cluster dec
 
 | Checker | It accepts | Promise | Result |
 |---|---|---|---|
-| `WorkerCheck` | Any number of stops of lower priority on one worker, for each waiting task that fitted nowhere | Preemption stops the fewest and lowest-priority tasks | **Open:** it checks the need and the priority, but not the choice of victims |
+| `WorkerCheck` | Any number of stops of lower priority on one worker, for each waiting task that fitted nowhere | Preemption stops the fewest and lowest-priority tasks | Closed for their number: a victim is a violation if the worker's other victims made room for all waiting tasks at once. **Open** for their priority among the lower ones, and for the choice of the worker |
 | `FreeCapacity` | Capacity as used for 250 ms around a task, at its peak in the interval | Freed capacity is assigned at once | A tolerance for delivery; a shorter error escapes |
 | | No free capacity on a worker during and shortly after a fault | A task that fits on a `disconnected` worker preempts nothing | **Open:** such a preemption passes |
 | `ExtraSlotCheck` | Extra tasks that stop soon or that a scale-up adopted; one that starts 3 s before `surge_after` | At most `max_surge` extra slots, and one for each silent slot | Consistent within those tolerances: the silence begins with the last renewal |
@@ -61,4 +61,4 @@ CI's own list of seven was not examined.
 **Open:** limits and port mapping of a worker without root are untested on such a machine. So are the limits of cgroup version 2, because that
 machine's controllers are mounted as version 1.
 
-The open rows are gaps in coverage, not observed failures. `HistoryCheckerTest.preemptionOfMoreTasksThanNeededIsAViolation` is expected to fail, and shows the first of the benchmark's.
+The open rows are gaps in coverage, not observed failures.

@@ -62,8 +62,7 @@ In the simulator, 60 workers on five servers with 18 connections each made 3,346
 - **Workers of 0.3.0 ignore the message**, and in that simulation make 8,272 handshakes a minute, more than before: the server's answer resets their backoff. Answering "not serving" at first, or closing late, would slow them,
   but would also delay the workers that have no connection. It lasts until the workers are upgraded or the limit is raised.
 - **N810.** Handshakes in progress count against no limit. With 560 open files, `accept` failed with "Too many open files" in all three runs of the first table. No server stopped. The reserve was 140 files there, and is 2,048 from 8,192 up.
-  It has no test. The symptom needs a forked server with a low limit of open files, and a burst that wins a race against its handshakes. Idle sockets would replace the race,
-  but `Transport` closes them after a fixed 10 s of real time, which a stalled test cannot tell from a limit, and no bound has been chosen that it could assert.
+  `WorkerListenerTest.unfinishedHandshakesCountAgainstTheLimit` is expected to fail. It shows the cause with idle sockets, and skips itself if it ran for so long that they may have timed out.
 - A server that is only far away was still excluded, if there was room. It [now serves](distant-server.md).
 
 **Tests.** `ExclusionLimitTest` (six cases) and `ConnectionLimitTest.workersWithoutAConnectionDisplaceStandbys` in the simulator failed with the old rules.

@@ -65,4 +65,4 @@ One run of each, on different machines, with other changes in between.
 | The same, saturated | 1,100 to 2,300 | 70 to 2,100 |
 
 **The leader still collects workers.** The race was one cause, but the counts show no gain from its fix. Under overload followers lag or are reported, the leader offers to take over, and its offer is usually the first.
-Offering later on the leader is untried. A renewal is no cheaper, and the simulated workers are cheaper only by the messages that they no longer get.
+`LeaderOffloadTest.workersOfALaggingFollowerMoveToOtherFollowers` is expected to fail. Offering later on the leader is untried. A renewal is no cheaper, and the simulated workers are cheaper only by the messages that they no longer get.

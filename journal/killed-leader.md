@@ -68,4 +68,4 @@ The second (311a64c6) gained nothing that shows, so it was removed. Most remaini
 
 One run of a slow leader with that warm-up took **2,888 ms**. The leader was replaced only after 1.96 s, as silent for 1.28 s. The cause was not found, and the run was not repeated.
 
-**N1181, open.** A second run of `slow-disks` on the loaded machine repeated the 17 s: a cold leader's start counts as a stuck thread, and the needless second election takes 9 s on such disks. It has no test.
+**N1181, open.** A second run of `slow-disks` on the loaded machine repeated the 17 s: a cold leader's start counts as a stuck thread, and the needless second election takes 9 s on such disks. `SlowDisksTest.newLeaderStaysThroughAStallThatIsShorterThanAnElection` is expected to fail, and passes with a stall of 10 ms.

@@ -82,7 +82,7 @@ All five printed tasks lie just above the limit, in a run whose acknowledgements
   The five printed tasks ran for 6.1 to 6.4 s, about the length of a pause, in which no report could be sent. That build did not log the leader's view of their health.
   The run also had one `healthy_task_stopped` with the reason `JOB_STOPPED`, after 6.6 s, which was not analysed.
 
-The fix needs evidence instead of a constant: the fleet would record whether an assignment listed the task as healthy before its stop. It is not built, and there is no test.
+The fix needs evidence instead of a constant: the fleet would record whether an assignment listed the task as healthy before its stop. [It now does](bug-N1081-checker-assumes-fast-reports.md).
 
 ## Handshakes under overload
 

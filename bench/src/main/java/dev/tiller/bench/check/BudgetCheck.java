@@ -149,7 +149,8 @@ final class BudgetCheck {
       return 0;
     }
     boolean healthy =
-        task.startUs < stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US)
+        !task.neverListedHealthy
+            && task.startUs < stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US)
             && !stopCauses.wasWorkerInDoubt(task);
     return healthy ? Math.max(outdated ? rolloutLimit : 0, draining ? drainLimit : 0) : 0;
   }

@@ -1,5 +1,7 @@
 package dev.tiller.bench.check;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
@@ -15,17 +17,21 @@ import java.util.function.Consumer;
  * a drain, and one for each slot whose worker has been silent for {@code surge_after}.
  */
 final class ExtraSlotCheck {
-  /** The silence begins with the last renewal, which may be this long before the fault. */
+  /**
+   * The silence begins with the last renewal, which is normally at most this long before the fault.
+   */
   private static final long RENEWAL_MARGIN_US = 3_000_000;
 
   private final History history;
   private final StopCauses stopCauses;
   private final Consumer<Violation> violations;
+  private final RangeSet<Long> outages;
 
   ExtraSlotCheck(History history, StopCauses stopCauses, Consumer<Violation> violations) {
     this.history = history;
     this.stopCauses = stopCauses;
     this.violations = violations;
+    this.outages = Outages.findCertain(history);
   }
 
   /** Checks each extra task at its start and, if it still runs, at the end. */
@@ -84,19 +90,31 @@ final class ExtraSlotCheck {
                   : 0);
       if (current.surgeAfterMs() > 0
           && fault.event.kind().disablesNode()
-          && timeUs - fault.startUs >= current.surgeAfterMs() * 1_000L - RENEWAL_MARGIN_US
           && fault.coversTime(timeUs, aftermathUs)) {
+        long silentSinceUs = timeUs - current.surgeAfterMs() * 1_000L;
         job.job().tasks.stream()
             .filter(task ->
                 fault.workers.get(task.worker.index())
                     && task.startUs <= fault.endUs
-                    && task.stopUs >= fault.startUs)
+                    && task.stopUs >= fault.startUs
+                    && findSilenceStartUs(fault, task.worker.index()) <= silentSinceUs)
             .forEach(task -> slots.add(task.slot));
         fault.assignedUntilUs.keySet().stream()
             .filter(slot -> slot.jobId().equals(current.id()))
+            .filter(_ -> fault.startUs - RENEWAL_MARGIN_US <= silentSinceUs)
             .forEach(slot -> slots.add(slot.slot()));
       }
     }
     return slots.size();
+  }
+
+  /** A worker whose last renewal preceded an outage is silent from the end of that outage. */
+  private long findSilenceStartUs(FaultRecord fault, int workerIndex) {
+    long heardUs =
+        outages.asRanges().stream()
+            .filter(outage -> outage.lowerEndpoint() <= fault.startUs)
+            .mapToLong(Range::upperEndpoint)
+            .reduce(history.findLeaseStartUs(fault, workerIndex), Math::max);
+    return Math.min(heardUs, fault.startUs - RENEWAL_MARGIN_US);
   }
 }

@@ -67,7 +67,7 @@ final class StopCauses {
   }
 
   private boolean explainsOwnStop(TaskRecord task, TraceJob job) {
-    if (isLeaseAtRisk(task.worker, task.stopUs, job)) {
+    if (isLeaseAtRisk(task.worker, task.stopUs, job) || isAgedLeaseCutOff(task, job)) {
       return true;
     }
     long deliveryUs = task.stopUs - findEarliestOrderUs(task, REACTION_US);
@@ -89,6 +89,7 @@ final class StopCauses {
   /** Whether the servers may not have known at {@code timeUs} that the task had stopped. */
   boolean mayAppearRunning(TaskRecord task, long timeUs) {
     return task.stopUs >= timeUs - REACTION_US
+        || (task.endConfirmedUs != History.NEVER && task.endConfirmedUs >= timeUs - REACTION_US)
         || task.stopUs >= findEarliestSendUs(task.worker, timeUs, REACTION_US);
   }
 
@@ -122,7 +123,28 @@ final class StopCauses {
     long unreachableUs =
         Outages.measureUs(
             findUnreachable(worker, leaseOutages), timeUs - leaseUs - REACTION_US, timeUs);
-    return unreachableUs >= leaseUs - Math.min(MAX_LEASE_MARGIN_US, leaseUs * 3 / 10);
+    return unreachableUs >= getShortestRunUs(leaseUs);
+  }
+
+  /**
+   * Whether a fault that outlasts any lease found the task's lease older than a renewal interval,
+   * as it is under a slow leader, and the task ran for what was left of it.
+   */
+  private boolean isAgedLeaseCutOff(TaskRecord task, TraceJob job) {
+    long leaseUs = job.resolveLeaseMs() * 1_000L;
+    return task.reason == StopReason.LEASE_EXPIRED
+        && history.faults.stream()
+            .filter(fault -> fault.event.kind().disablesNode())
+            .filter(fault -> fault.workers.get(task.worker.index()))
+            .anyMatch(fault ->
+                fault.coversTime(task.stopUs, 0)
+                    && fault.endUs - fault.startUs >= leaseUs
+                    && history.findLeaseStartUs(fault, task.worker.index())
+                        <= task.stopUs - getShortestRunUs(leaseUs));
+  }
+
+  private static long getShortestRunUs(long leaseUs) {
+    return leaseUs - Math.min(MAX_LEASE_MARGIN_US, leaseUs * 3 / 10);
   }
 
   /** Whether the servers must still have held the slot for the ended task when the run ended. */

@@ -68,7 +68,8 @@ final class WorkerCheck {
     for (WorkerRecord worker : history.workers) {
       List<Run> runs = runsByWorker.get(worker.index());
       checkCapacity(worker, runs);
-      runs.forEach(this::checkStop);
+      List<Run> victims = new ArrayList<>();
+      runs.forEach(run -> checkStop(run, victims));
     }
     checkMissingTasks();
     expectations.parallelStream()
@@ -111,7 +112,7 @@ final class WorkerCheck {
   }
 
   /** An expired lease needs a fault as its cause, even if the task was about to be replaced. */
-  private void checkStop(Run run) {
+  private void checkStop(Run run, List<Run> victims) {
     TaskRecord task = run.task();
     boolean expired = task.reason == StopReason.LEASE_EXPIRED;
     if (task.isRunning()
@@ -122,7 +123,8 @@ final class WorkerCheck {
         || stopCauses.explainsStop(task, run.cause().job)) {
       return;
     }
-    if (!expired && wasPreempted(run)) {
+    if (!expired && wasPreempted(run) && !isSurplusVictim(run, victims)) {
+      victims.add(run);
       preemptedCount++;
     } else {
       violations.accept(new Violation(HEALTHY_TASK_STOPPED, task.toString()));
@@ -135,17 +137,53 @@ final class WorkerCheck {
    */
   boolean wasPreempted(Run victim) {
     TaskRecord task = victim.task();
-    var window =
-        new PreemptionWindow(
-            stopCauses.findEarliestOrderUs(task, SECOND_US) / SECOND_US,
-            task.stopUs / SECOND_US,
-            victim.cause().job.priority());
+    PreemptionWindow window = getWindow(victim);
     List<Expectation> preemptors = preemptorsByWindow.computeIfAbsent(window, this::findPreemptors);
     if (preemptors.stream().noneMatch(blocked -> fitsAfterPreemption(blocked, task))) {
       return false;
     }
     victimWorkersByWindow.put(window, task.worker.index());
     return victimWorkersByWindow.get(window).size() <= preemptors.size();
+  }
+
+  private PreemptionWindow getWindow(Run victim) {
+    return new PreemptionWindow(
+        stopCauses.findEarliestOrderUs(victim.task(), SECOND_US) / SECOND_US,
+        victim.task().stopUs / SECOND_US,
+        victim.cause().job.priority());
+  }
+
+  /**
+   * Whether the worker's other victims of that time made room for every task that may have
+   * preempted there, all at once.
+   */
+  private boolean isSurplusVictim(Run victim, List<Run> otherVictims) {
+    TaskRecord task = victim.task();
+    PreemptionWindow window = getWindow(victim);
+    List<Expectation> preemptors =
+        preemptorsByWindow.computeIfAbsent(window, this::findPreemptors).stream()
+            .filter(blocked -> fitsAfterPreemption(blocked, task))
+            .toList();
+    Usage usage = Usage.NONE;
+    for (Expectation preemptor : preemptors) {
+      if (preemptor.job.hasLimits()) {
+        return false;
+      }
+      usage = usage.addTasks(preemptor.job, 1);
+    }
+    boolean hasOtherVictim = false;
+    for (Run run : runsByWorker.get(task.worker.index())) {
+      if (Math.abs(run.task().stopUs - task.stopUs) <= SECOND_US && otherVictims.contains(run)) {
+        hasOtherVictim = true;
+      } else if (run.task().placedUs <= task.stopUs + StopCauses.REACTION_US
+          && run.task().releasedUs >= window.firstSecond() * SECOND_US
+          && (run.task().placedUs <= task.stopUs
+              || (run.cause().job.priority() > window.victimPriority()
+                  && !preemptors.contains(run.cause())))) {
+        usage = usage.addTasks(run.cause().job, 1);
+      }
+    }
+    return hasOtherVictim && usage.fitsWorker(task.worker);
   }
 
   private List<Expectation> findPreemptors(PreemptionWindow window) {

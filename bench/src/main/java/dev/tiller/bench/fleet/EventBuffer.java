@@ -13,26 +13,22 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.agent.GatewayConnector;
 import dev.tiller.worker.simulated.SimulatedFleet;
 import dev.tiller.worker.simulated.TaskObserver;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /** Holds task starts and stops until the replayer fetches them. Workers never wait for it. */
 final class EventBuffer implements TaskObserver {
-  /** {@code maxRenderedTaskId} is {@link #NO_FILE} for a start or a stop. */
-  private record Event(
-      String workerName,
-      TaskLaunch launch,
-      StopReason reason,
-      long nanos,
-      int gatewayId,
-      long maxRenderedTaskId) {}
-
-  private static final long NO_FILE = -1;
+  /** Encoded only when it is fetched, which takes no time on a worker's event loop. */
+  private record Event(String workerName, long nanos, Supplier<TaskEvent.Builder> encoder) {}
 
   private static final int MAX_BUFFERED_COUNT = 4_000_000;
 
@@ -44,6 +40,7 @@ final class EventBuffer implements TaskObserver {
 
   private final Queue<Event> events = new ConcurrentLinkedQueue<>();
   private final AtomicInteger bufferedCount = new AtomicInteger();
+  private final Map<String, ProtocolRecorder> recordersByName = new ConcurrentHashMap<>();
   private volatile ToIntFunction<String> getGatewayId = _ -> 0;
   private volatile boolean overflowed;
   private long batchNumber = -1;
@@ -51,14 +48,9 @@ final class EventBuffer implements TaskObserver {
 
   @Override
   public void onTaskStarted(String workerName, TaskLaunch launch, long nanos) {
-    addEvent(
-        new Event(
-            workerName,
-            launch,
-            StopReason.NONE,
-            nanos,
-            getGatewayId.applyAsInt(workerName),
-            NO_FILE));
+    int gatewayId = getGatewayId.applyAsInt(workerName);
+    getRecorder(workerName).recordStart(launch.getTaskId());
+    addEvent(new Event(workerName, nanos, () -> encodeStart(launch).setGatewayId(gatewayId)));
     onFilesUpdated(workerName, launch, launch.getTemplate().getFilesList(), nanos);
   }
 
@@ -67,21 +59,40 @@ final class EventBuffer implements TaskObserver {
       String workerName, TaskLaunch launch, List<InlineFile> files, long nanos) {
     for (InlineFile file : files) {
       if (file.getPath().equals(TraceJob.RENDERED_FILE)) {
+        long maxTaskId = MAX_TASK_IDS.getUnchecked(file.getContent());
         addEvent(
             new Event(
                 workerName,
-                launch,
-                StopReason.NONE,
                 nanos,
-                0,
-                MAX_TASK_IDS.getUnchecked(file.getContent())));
+                () -> encodeTask(launch.getTaskId()).setMaxRenderedTaskId(maxTaskId)));
       }
     }
   }
 
   @Override
   public void onTaskStopped(String workerName, TaskLaunch launch, StopReason reason, long nanos) {
-    addEvent(new Event(workerName, launch, reason, nanos, 0, NO_FILE));
+    long taskId = launch.getTaskId();
+    boolean wasListedHealthy = getRecorder(workerName).recordStop(taskId, reason);
+    addEvent(
+        new Event(
+            workerName,
+            nanos,
+            () ->
+                encodeTask(taskId).setStopReason(reason).setNeverListedHealthy(!wasListedHealthy)));
+  }
+
+  @Override
+  public GatewayConnector wrapConnector(String workerName, GatewayConnector connector) {
+    return getRecorder(workerName).wrapConnector(connector);
+  }
+
+  /** Call it when a fault of the worker has taken effect. */
+  void recordLeaseStart(String workerName) {
+    addEvent(
+        new Event(
+            workerName,
+            getRecorder(workerName).getLeaseStartNanos(),
+            () -> TaskEvent.newBuilder().setIsLeaseStart(true)));
   }
 
   /** Records the gateway of each later start. */
@@ -95,13 +106,24 @@ final class EventBuffer implements TaskObserver {
       var builder = TaskEvents.newBuilder();
       Event event;
       while (builder.getEventsCount() < MAX_BATCH_COUNT && (event = events.poll()) != null) {
-        builder.addEvents(encodeEvent(event));
+        builder.addEvents(
+            event.encoder().get().setWorkerName(event.workerName()).setClockNanos(event.nanos()));
       }
       bufferedCount.addAndGet(-builder.getEventsCount());
       batch = builder.setTruncated(builder.getEventsCount() == MAX_BATCH_COUNT).build();
       batchNumber = requestedNumber;
     }
     return batch;
+  }
+
+  private ProtocolRecorder getRecorder(String workerName) {
+    return recordersByName.computeIfAbsent(
+        workerName,
+        name ->
+            new ProtocolRecorder(taskId ->
+                addEvent(
+                    new Event(
+                        name, System.nanoTime(), () -> encodeTask(taskId).setConfirmsEnd(true)))));
   }
 
   private void addEvent(Event event) {
@@ -121,28 +143,21 @@ final class EventBuffer implements TaskObserver {
     return maxTaskId;
   }
 
-  private static TaskEvent encodeEvent(Event event) {
-    TaskLaunch launch = event.launch();
-    var encoded =
-        TaskEvent.newBuilder()
-            .setTaskId(launch.getTaskId())
-            .setWorkerName(event.workerName())
-            .setClockNanos(event.nanos())
-            .setStopReason(event.reason());
-    if (event.maxRenderedTaskId() != NO_FILE) {
-      encoded.setMaxRenderedTaskId(event.maxRenderedTaskId());
-    } else if (event.reason() == StopReason.NONE) {
-      encoded
-          .setGatewayId(event.gatewayId())
-          .setJobName(Namespaces.getLocalName(launch.getJobName()))
-          .setSlotIndex(launch.getSlotIndex())
-          .setJobVersion(launch.getJobVersion())
-          .setSystem(launch.getJobType() == JobType.SYSTEM);
-      launch.getDevicesList().forEach(device -> encoded.addDevicePaths(device.getPath()));
-      launch.getTemplate().getEnvList().stream()
-          .filter(variable -> variable.getName().equals(TraceJob.REVISION_VARIABLE))
-          .forEach(variable -> encoded.setRevision(Long.parseLong(variable.getValue())));
-    }
-    return encoded.build();
+  private static TaskEvent.Builder encodeTask(long taskId) {
+    return TaskEvent.newBuilder().setTaskId(taskId);
+  }
+
+  private static TaskEvent.Builder encodeStart(TaskLaunch launch) {
+    TaskEvent.Builder encoded =
+        encodeTask(launch.getTaskId())
+            .setJobName(Namespaces.getLocalName(launch.getJobName()))
+            .setSlotIndex(launch.getSlotIndex())
+            .setJobVersion(launch.getJobVersion())
+            .setSystem(launch.getJobType() == JobType.SYSTEM);
+    launch.getDevicesList().forEach(device -> encoded.addDevicePaths(device.getPath()));
+    launch.getTemplate().getEnvList().stream()
+        .filter(variable -> variable.getName().equals(TraceJob.REVISION_VARIABLE))
+        .forEach(variable -> encoded.setRevision(Long.parseLong(variable.getValue())));
+    return encoded;
   }
 }

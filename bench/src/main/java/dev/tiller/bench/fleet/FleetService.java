@@ -62,7 +62,7 @@ public final class FleetService implements ControlServer.Handler {
       case FETCH_EVENTS ->
           response.setEvents(
               current.events().fetchBatch(request.getFetchEvents().getBatchNumber()));
-      case SET_FAULT -> setFault(current.fleet(), request.getSetFault());
+      case SET_FAULT -> setFault(current, request.getSetFault());
       default ->
           throw new IllegalArgumentException("not a fleet request: " + request.getKindCase());
     }
@@ -108,7 +108,7 @@ public final class FleetService implements ControlServer.Handler {
         Math.max(reset.getWorkerCount() / WORKERS_PER_THREAD, countForRate), 1, coreCount);
   }
 
-  private static void setFault(SimulatedFleet fleet, SetFault fault) {
+  private static void setFault(Session session, SetFault fault) {
     boolean enabled = fault.getEnabled();
     Consumer<SimulatedWorker> action =
         switch (FaultKind.valueOf(fault.getKind())) {
@@ -120,11 +120,14 @@ public final class FleetService implements ControlServer.Handler {
         };
     Set<String> names = Set.copyOf(fault.getWorkerNamesList());
     List<SimulatedWorker> workers =
-        fleet.listWorkers().stream()
+        session.fleet().listWorkers().stream()
             .filter(worker -> names.contains(worker.getInfo().getName()))
             .toList();
     workers.forEach(action);
     // A worker answers in order, so the action has then taken effect.
     workers.stream().map(SimulatedWorker::readStatus).toList().forEach(CompletableFuture::join);
+    if (enabled) {
+      workers.forEach(worker -> session.events().recordLeaseStart(worker.getInfo().getName()));
+    }
   }
 }

@@ -3,7 +3,9 @@ package dev.tiller.bench.history;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Table;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceEvent.AddWorkers;
@@ -38,6 +40,9 @@ public final class History {
 
   /** The successive versions of each task's rendered file. */
   public final Map<TaskRecord, List<FileVersion>> fileVersions = new HashMap<>();
+
+  /** By worker index: when it sent its last granted renewal before each of its faults. */
+  public final Multimap<Integer, Long> leaseStartsUs = ArrayListMultimap.create();
 
   public volatile long measureStartUs = NEVER;
 
@@ -101,6 +106,14 @@ public final class History {
           exact ? worker.group().prefix().equals(prefix) : worker.name().startsWith(prefix));
     }
     return selected;
+  }
+
+  /** Returns when the worker sent its last granted renewal before the fault, or {@link #NEVER}. */
+  public long findLeaseStartUs(FaultRecord fault, int workerIndex) {
+    return leaseStartsUs.get(workerIndex).stream()
+        .filter(startUs -> startUs - clockErrorUs <= fault.effectiveUs)
+        .max(Long::compare)
+        .orElse(NEVER);
   }
 
   public JobHistory getJob(String jobId) {

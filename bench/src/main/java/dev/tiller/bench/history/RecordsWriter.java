@@ -59,6 +59,9 @@ public final class RecordsWriter {
     writeTime("stop_us", task.stopUs);
     json.writeStringProperty(
         "reason", task.isRunning() ? null : task.reason.name().toLowerCase(Locale.ROOT));
+    if (task.endConfirmedUs != History.NEVER) {
+      writeTime("confirmed_us", task.endConfirmedUs);
+    }
     endRecord();
   }
 

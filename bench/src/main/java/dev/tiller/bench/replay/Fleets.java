@@ -45,6 +45,10 @@ final class Fleets implements AutoCloseable {
   private final RunClock clock;
   private final Map<String, WorkerRecord> workersByName = new ConcurrentHashMap<>();
   private final Map<TaskKey, TaskRecord> runningTasks = new HashMap<>();
+
+  /** The stopped tasks whose end the servers have not confirmed. */
+  private final Map<TaskKey, TaskRecord> unconfirmedTasks = new HashMap<>();
+
   private final Thread fetcher = Thread.ofVirtual().unstarted(this::fetchPeriodically);
   private volatile long startedCount;
   private volatile long lastEventUs;
@@ -213,6 +217,16 @@ final class Fleets implements AutoCloseable {
     WorkerRecord worker = requireNonNull(workersByName.get(event.getWorkerName()));
     var key = new TaskKey(event.getTaskId(), worker.index());
     long timeUs = clock.convertToMicros(nanos);
+    if (event.getIsLeaseStart()) {
+      history.leaseStartsUs.put(worker.index(), timeUs);
+      return;
+    } else if (event.getConfirmsEnd()) {
+      TaskRecord task = unconfirmedTasks.remove(key);
+      if (task != null) {
+        task.endConfirmedUs = timeUs;
+      }
+      return;
+    }
     lastEventUs = Math.max(lastEventUs, timeUs);
     if (event.hasMaxRenderedTaskId()) {
       TaskRecord task = runningTasks.get(key);
@@ -248,6 +262,8 @@ final class Fleets implements AutoCloseable {
     if (task != null) {
       task.stopUs = timeUs;
       task.reason = event.getStopReason();
+      task.neverListedHealthy = event.getNeverListedHealthy();
+      unconfirmedTasks.put(key, task);
     }
   }
 }

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The checks of budgets, extra slots, starvation and long leases, each with both of its outcomes.
@@ -41,6 +40,23 @@ class AvailabilityRulesTest {
     stopTask(builder.startTask(5, "j", 1, 1, 1), updateStopMs);
     builder.startTask(10_100, "j", 0, 2, 1);
     builder.startTask(10_200, "j", 1, 2, 1);
+
+    assertViolations(BUDGET_EXCEEDED, violationCount);
+  }
+
+  /** N1081: the report of its start may take any time. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void rolloutNeedsNoBudgetForATaskThatWasNeverListedAsHealthy(
+      boolean neverListedHealthy, int violationCount) {
+    builder.submitJob(0, "j", "'count':2,'max_parallel':1");
+    builder.submitJob(7_000, "j", "'count':2,'max_parallel':1,'revision':2");
+    for (int slot = 0; slot < 2; slot++) {
+      TaskRecord task = builder.startTask(5, "j", slot, 1, 0);
+      stopTask(task, 7_010);
+      task.neverListedHealthy = neverListedHealthy && slot == 1;
+      builder.startTask(7_100, "j", slot, 2, 0);
+    }
 
     assertViolations(BUDGET_EXCEEDED, violationCount);
   }
@@ -261,12 +277,37 @@ class AvailabilityRulesTest {
     assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
   }
 
-  @Test
-  @ExpectedToFail("N571: the checker assumes a renewal while the servers were restarting")
-  void silenceCountsFromAnOutageAfterWhichTheWorkerCouldNotRenew() {
-    addExtraSlotAfterAnOutage(135_000, 141_000);
+  /** N1081: until the report of its stop is applied, the outdated task needs a replacement. */
+  @ParameterizedTest
+  @CsvSource({"15000, 0", "14999, 1"})
+  void outdatedTaskExplainsAnExtraSlotUntilItsEndIsConfirmed(long confirmedMs, int violationCount) {
+    String fields = "'max_parallel':1,'max_surge':1,'revision':";
+    builder.submitJob(0, "j", fields + 1);
+    builder.submitJob(10_000, "j", fields + 2);
+    TaskRecord outdated = builder.startTask(5, "j", 0, 1, 0);
+    stopTask(outdated, 10_100, StopReason.FAILED);
+    outdated.endConfirmedUs = confirmedMs * 1_000;
+    stopTask(builder.startTask(20_000, "j", 1, 2, 1), 21_000);
+    builder.startTask(20_100, "j", 0, 2, 0);
 
-    assertViolations(NEEDLESS_EXTRA_SLOT, 0);
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
+  }
+
+  /** N571. */
+  @ParameterizedTest
+  @CsvSource({
+    "900, 141000, 0",
+    "900, 140999, 1",
+    "130000, 150000, 0",
+    "130000, 149999, 1",
+    "134000, 151999, 1"
+  })
+  void silenceCountsFromTheLastRenewalOrTheEndOfALaterOutage(
+      long leaseStartMs, long startMs, int violationCount) {
+    addExtraSlotAfterAnOutage(135_000, startMs);
+    builder.recordLeaseStart(0, leaseStartMs);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
   }
 
   @ParameterizedTest

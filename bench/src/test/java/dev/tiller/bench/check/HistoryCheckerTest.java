@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows that each check fails on a wrong history, and passes on the nearest correct one. */
 class HistoryCheckerTest {
@@ -303,6 +302,23 @@ class HistoryCheckerTest {
     assertThat(findViolations()).isEmpty();
   }
 
+  /** N1522. */
+  @ParameterizedTest
+  @CsvSource({
+    "16000, 18000, 38000, 0",
+    "16001, 18000, 38000, 1",
+    "16000, 18000, 37999, 1",
+    "16000, 30001, 60000, 1"
+  })
+  void leaseCountsFromTheLastRenewalOnlyInAFaultThatOutlastsAnyLease(
+      long leaseStartMs, long faultStartMs, long faultEndMs, int violationCount) {
+    replaceTaskAt(30_000, StopReason.LEASE_EXPIRED);
+    builder.addFault(FaultKind.ISOLATE, "workers:a", faultStartMs, faultEndMs);
+    builder.recordLeaseStart(0, leaseStartMs);
+
+    assertThat(findViolations()).filteredOn(HEALTHY_TASK_STOPPED::equals).hasSize(violationCount);
+  }
+
   @Test
   void leaseMayExpireOnlyInALongOutageOfAMajority() {
     replaceTaskAt(30_000, StopReason.LEASE_EXPIRED);
@@ -342,19 +358,23 @@ class HistoryCheckerTest {
     assertThat(result.counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1 - expectedCount);
   }
 
-  @Test
-  @ExpectedToFail("L27: the checker accepts any number of victims on one worker")
-  void preemptionOfMoreTasksThanNeededIsAViolation() {
+  /** L27. */
+  @ParameterizedTest
+  @CsvSource({"550, 1", "551, 0"})
+  void preemptionOfMoreTasksThanNeededIsAViolation(int cpu, int violationCount) {
     builder.submitJob(0, "victim", "'cpu':450,'count':2");
     builder.submitJob(0, "neighbor", "'priority':90,'cpu':900");
-    builder.submitJob(5_100, "other", "'priority':60,'cpu':500");
+    builder.submitJob(5_100, "other", "'priority':60,'cpu':" + cpu);
     stopTask(builder.startTask(5, "victim", 0, 1, 0), 5_105);
     stopTask(builder.startTask(5, "victim", 1, 1, 0), 5_105);
     builder.startTask(5, "neighbor", 0, 1, 1);
     builder.startTask(5_110, "other", 0, 1, 0);
-    builder.startTask(5_120, "victim", 0, 1, 0);
+    if (violationCount > 0) {
+      builder.startTask(5_120, "victim", 0, 1, 0);
+    }
 
-    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1);
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(violationCount);
   }
 
   /** Worker c stays empty, so the preemption at 5,105 ms is needless if c had joined before. */

@@ -105,6 +105,10 @@ public final class HistoryBuilder {
     task.reason = reason;
   }
 
+  public void recordLeaseStart(int workerIndex, long atMs) {
+    history.leaseStartsUs.put(workerIndex, atMs * 1_000);
+  }
+
   /** The target is "server:ID", "servers" or "workers:PREFIX". Recovery takes a second. */
   public FaultRecord addFault(FaultKind kind, String targetText, long startMs, long endMs) {
     var target = new FaultTarget(targetText);

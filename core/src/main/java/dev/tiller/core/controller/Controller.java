@@ -250,9 +250,7 @@ public final class Controller {
   private CommandResult decideGuarded(Command command) {
     proposed.setTokenName(command.getAudit().getTokenName());
     CommandResult result =
-        runGuarded(
-            "command:" + command.getKindCase(),
-            () -> decideAndAnnounce(command));
+        runGuarded("command:" + command.getKindCase(), () -> decideAndAnnounce(command));
     proposed.setTokenName("");
     return result;
   }

@@ -91,7 +91,8 @@ class CapacityClaimTest {
     fixture.decideCommand(
         Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("infra")));
     fixture.decideCommand(
-        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team").setWeight(100)));
+        Command.newBuilder()
+            .setPutNamespace(Namespace.newBuilder().setName("team").setWeight(100)));
     for (int index = 0; index < 20; index++) {
       fleet.submitJob(createSystemSpec("infra/agent-" + index, 25));
     }

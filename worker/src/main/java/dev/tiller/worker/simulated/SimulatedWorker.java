@@ -133,7 +133,10 @@ public final class SimulatedWorker {
               machine.config(),
               agentLoop,
               new SplittableRandom(),
-              new TlsConnector(transport, credentials, agentLoop),
+              options
+                  .observer()
+                  .wrapConnector(
+                      info.getName(), new TlsConnector(transport, credentials, agentLoop)),
               machine.supervisor(),
               VolumeStore.NONE,
               LogReader.EMPTY,

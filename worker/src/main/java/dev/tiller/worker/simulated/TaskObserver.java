@@ -4,6 +4,7 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.DownloadOrder;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.agent.GatewayConnector;
 import java.util.List;
 
 /**
@@ -37,4 +38,9 @@ public interface TaskObserver {
       String workerName, TaskLaunch launch, List<InlineFile> files, long nanos) {}
 
   default void onDownloaded(String workerName, DownloadOrder order) {}
+
+  /** Lets the observer see the messages of each new agent of the worker. */
+  default GatewayConnector wrapConnector(String workerName, GatewayConnector connector) {
+    return connector;
+  }
 }
