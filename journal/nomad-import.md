@@ -45,3 +45,5 @@ Each of these was converted wrongly, without a finding. Recording what the conve
 | N1560 | A read-only Docker volume became a new, writable one, with only a note | Such a volume holds what something else wrote, so an empty one cannot work. It is reported as not imported, unless the group also writes it |
 | N1561 | A host volume stayed read-only if its first task mounted it so and a second wrote to it | The first mount won. A writer now makes it writable, with a note |
 | N1562 | A dispatch parameter in an env template reached the task as the text `${NAME}` | Only Tiller's own variables were moved to `env`. Templates now read variables |
+| N1563 | `{{ with nomadService "api" }}URL=...{{ end }}` gave `URL=http://:` while the service had no task | The condition was dropped. It is now a section that holds for the first task. A condition on a parameter is reported |
+| N1564 | A sidecar's script check ran in the main task | `check.task` was listed as harmless. Such a check is now reported as not imported |

@@ -128,6 +128,9 @@ record ServiceConverter(
     } else if (port == null && !type.equals("script")) {
       findings.skipBlock(check, "this check needs its port in a network block");
       return;
+    } else if (!isInMainTask(check, service) && type.equals("script")) {
+      findings.skipBlock(check, "a script check of another task: it would run in the main task");
+      return;
     }
     var _ = check.findText("name");
     ObjectNode result = output.withObjectProperty("health_check");
@@ -162,6 +165,18 @@ record ServiceConverter(
     if (failureCount > 0) {
       result.put("failure_threshold", failureCount);
     }
+  }
+
+  private boolean isInMainTask(Block check, Block service) {
+    String owner =
+        group.tasks().stream()
+            .filter(task -> task.listBlocks("service").contains(service))
+            .findAny()
+            .orElse(group.getMainTask())
+            .getLabel();
+    return check
+        .getText("task", service.getText("task", owner))
+        .equals(group.getMainTask().getLabel());
   }
 
   private static boolean isPlainGet(Block check) {

@@ -152,7 +152,8 @@ final class TaskVariables {
       case "NOMAD_ALLOC_DIR" -> getDirectory("alloc");
       case "NOMAD_ALLOC_INDEX" -> "${TILLER_SLOT}";
       case "NOMAD_ALLOC_ID", "NOMAD_SHORT_ALLOC_ID" -> "${TILLER_FENCING_TOKEN}";
-      case "NOMAD_ALLOC_NAME" -> group.name() + "[${TILLER_SLOT}]";
+      case "NOMAD_ALLOC_NAME" ->
+          "%s.%s[${TILLER_SLOT}]".formatted(group.job().getLabel(), group.group().getLabel());
       case "NOMAD_JOB_NAME", "NOMAD_JOB_ID", "NOMAD_JOB_PARENT_ID", "JOB" -> group.job().getLabel();
       case "NOMAD_GROUP_NAME", "TASKGROUP", "GROUP" -> group.group().getLabel();
       case "NOMAD_TASK_NAME", "TASK" -> task.getLabel();

@@ -24,6 +24,10 @@ final class TemplateConverter {
   private static final Pattern BINDING = Pattern.compile("(?:\\$\\w+ ?, ?)?(\\$\\w+) ?:= ?(.*)");
   private static final Pattern PIPE = Pattern.compile("(.*) ?\\| ?(toJSON|trimSpace|quote)");
 
+  /** Nothing but a job's parameters, which a dispatch may omit. */
+  private static final Pattern MAY_BE_EMPTY =
+      Pattern.compile("(%senv\\.(?!TILLER_)\\w+%s)*".formatted(OPEN, CLOSE));
+
   /** What an expression denotes. */
   private sealed interface Value {}
 
@@ -37,7 +41,12 @@ final class TemplateConverter {
   private record SecretPath(String path) implements Value {}
 
   /** An open action, with the tags that its {@code else} and {@code end} become. */
-  private record Scope(Value dot, @Nullable String elseTags, String endTags) {}
+  private record Scope(
+      Value dot, @Nullable String elseTags, String endTags, String endTagsAfterElse) {
+    Scope(Value dot, @Nullable String elseTags, String endTags) {
+      this(dot, elseTags, endTags, endTags);
+    }
+  }
 
   private record Rule(Pattern pattern, Function<Matcher, @Nullable Value> evaluation) {
     Rule(String pattern, Function<Matcher, @Nullable Value> evaluation) {
@@ -161,7 +170,9 @@ final class TemplateConverter {
       output.append(scopes.pop().endTags);
       return true;
     } else if (action.equals("else") && !scopes.isEmpty() && scopes.getFirst().elseTags != null) {
-      output.append(scopes.getFirst().elseTags);
+      Scope scope = scopes.pop();
+      output.append(scope.elseTags);
+      scopes.push(new Scope(scope.dot, null, scope.endTagsAfterElse));
       return true;
     }
     Value value = evaluate(binding.matches() ? binding.group(2) : action);
@@ -189,6 +200,18 @@ final class TemplateConverter {
               new Instance(list.service, /* isInSection= */ true),
               endTag + formatTag("^" + section),
               endTag);
+    } else if (value instanceof ServiceList list) {
+      // The body of an if or a with appears once, unless the list is empty.
+      String section = "services." + list.service.jobName();
+      output.append(formatTag("#" + section)).append(formatTag("#-first"));
+      String endTag = formatTag("/" + section);
+      String closingTags = formatTag("/-first") + endTag;
+      scope =
+          new Scope(
+              keyword.equals("with") ? list : outerDot,
+              closingTags + formatTag("^" + section),
+              closingTags,
+              endTag);
     } else if (keyword.equals("if")
         && argument.matches("\\$\\w+|(ne|gt) \\$\\w+ 0")
         && value == null
@@ -199,7 +222,7 @@ final class TemplateConverter {
           new Scope(outerDot, formatTag("/-first") + formatTag("#-first"), formatTag("/-first"));
     } else if (keyword.equals("with")
         && value != null
-        && !(value instanceof Text text && text.mustache.isEmpty())) {
+        && !(value instanceof Text text && MAY_BE_EMPTY.matcher(text.mustache).matches())) {
       scope = new Scope(value, null, "");
     } else if (keyword.equals("if") && argument.startsWith("nomadVarExists ")) {
       scope = new Scope(outerDot, null, "");
@@ -207,7 +230,7 @@ final class TemplateConverter {
       return false;
     }
     if (binding.matches()) {
-      bindings.put(binding.group(1), scope.dot);
+      bindings.put(binding.group(1), keyword.equals("if") && value != null ? value : scope.dot);
     }
     scopes.push(scope);
     return true;

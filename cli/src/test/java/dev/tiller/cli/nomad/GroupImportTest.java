@@ -108,6 +108,32 @@ class GroupImportTest {
   }
 
   @Test
+  void conditionOnAnOptionalParameterIsReported() {
+    Conversion conversion =
+        convertGroup(
+            "type = \"batch\"\nparameterized { meta_optional = [\"day\"] }",
+            formatTask(
+                "t", formatEnvFile("local/a", "{{ with env `NOMAD_META_day` }}A=1{{ end }}")));
+
+    assertThat(listMessages(conversion, Finding.Kind.UNSUPPORTED))
+        .singleElement()
+        .asString()
+        .contains("with env");
+  }
+
+  @Test
+  void scriptCheckOfASidecarIsReported() {
+    String service = "service {\ncheck {\ntype = \"script\"\ncommand = \"test\"\n}\n}";
+    Conversion conversion = convertGroup("", formatTask("main", "") + formatTask("side", service));
+
+    assertThat(conversion.yaml()).doesNotContain("health_check");
+    assertThat(listMessages(conversion, Finding.Kind.UNSUPPORTED))
+        .singleElement()
+        .asString()
+        .contains("a script check of another task");
+  }
+
+  @Test
   void volumeThatOneTaskWritesIsWritable() {
     String mount = "volume_mount {\nvolume = \"v\"\ndestination = \"/v\"\nread_only = %s\n}";
     Conversion conversion =

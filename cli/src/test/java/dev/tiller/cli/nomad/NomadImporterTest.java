@@ -154,6 +154,8 @@ class NomadImporterTest {
           """
           {{ range $i, $s := service `db` }}{{ if $i }},{{ end }}{{ $s.Address }}{{ end }} ~ a,b
           {{ with service `db` }}{{ with index . 0 }}{{ .Address }}:{{ .Port }}{{ end }}{{ end }} ~ a:1
+          {{ with service `db` }}\\n{{ range . }}{{ .Address }}{{ end }}\\n{{ end }}\\nz ~ |ab||z
+          {{ if $s := service `db` }}{{ range $s }}{{ .Port }}{{ end }}{{ else }}none{{ end }} ~ 12
           {{ (index (nomadService `db`) 0).Port }} ~ 1
           {{ range service `db` }}\\n{{ .Address }}\\n{{ end }}\\nz ~ |a||b||z
           {{/* c */}}{{ `{{x}}` }}{{ range service `db` }}{{ .Port }}{{ end }} ~ {{x}}12
@@ -171,6 +173,20 @@ class NomadImporterTest {
             renderTemplate(
                 readJobs(conversion).getFirst().files().getFirst().template(), "db", tasks))
         .isEqualTo(expected.replace('|', '\n'));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ''", "{{ else }}none, none"})
+  void textInsideAWithNeedsAListedTask(String elseBranch, String expected) {
+    Conversion conversion =
+        convertTask(
+            "template { destination = \"local/f\" data = \"{{ with service `db` }}URL=%s{{ end }}\" }"
+                .formatted(elseBranch));
+
+    assertThat(
+            renderTemplate(
+                readJobs(conversion).getFirst().files().getFirst().template(), "db", List.of()))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
