@@ -240,27 +240,34 @@ final class FairnessChecker {
     return hasEmptySlot
         && countFits(worker, job, Resources.getDefaultInstance()) > 0
         && Streams.stream(state.getJobs())
-            .noneMatch(gang -> isNeededByGang(state, gang, worker, job));
+                .mapToDouble(gang -> computeGangUtilization(state, gang, worker, job))
+                .sum()
+            <= 1;
   }
 
-  /** Returns whether an earlier blocked gang fits, but not beside a task of {@code job} there. */
-  private static boolean isNeededByGang(
+  /**
+   * Returns the fraction of its room that an earlier blocked gang needs beside a task of {@code
+   * job} on {@code worker}. It is 0 if the gang does not fit anyway, or cannot use that worker.
+   */
+  private static double computeGangUtilization(
       ClusterState state, JobState gang, WorkerState worker, JobState job) {
     if (!gang.isVisible()
         || !gang.getSpec().getGang()
         || gang.record().getWaitingSinceUs() == 0
         || !goesBefore(gang, job)) {
-      return false;
+      return 0;
     }
-    Resources none = Resources.getDefaultInstance();
-    int missingCount =
-        gang.getSpec().getCount()
-            - state.getWorkers().toList().stream()
-                .filter(other -> other.id() != worker.id() && isReady(other))
-                .mapToInt(other -> countFits(other, gang, getHeldResources(other, gang.name())))
-                .sum();
-    return countFits(worker, gang, none) >= missingCount
-        && countFits(worker, gang, job.getSpec().getTask().getResources()) < missingCount;
+    int count = gang.getSpec().getCount();
+    int ownFitCount = countFits(worker, gang, Resources.getDefaultInstance());
+    int otherFitCount =
+        state.getWorkers().toList().stream()
+            .filter(other -> other.id() != worker.id() && isReady(other))
+            .mapToInt(other -> countFits(other, gang, getHeldResources(other, gang.name())))
+            .sum();
+    return ownFitCount == 0 || ownFitCount + otherFitCount < count
+        ? 0
+        : (double) count
+            / (otherFitCount + countFits(worker, gang, job.getSpec().getTask().getResources()));
   }
 
   /** Returns what the worker's holds keep from {@code jobName}, unless its own is the first. */

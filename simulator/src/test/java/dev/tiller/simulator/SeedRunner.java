@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import java.io.IOError;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -32,7 +33,7 @@ final class SeedRunner {
             historyHash.add(cluster.events.getHistoryHash());
             simulatedSeconds.add(cluster.events.getNowNanos() / SECOND);
             startCount.add(cluster.tasks.getStartCount());
-          } catch (RuntimeException | Violation | StackOverflowError failure) {
+          } catch (RuntimeException | Violation | StackOverflowError | IOError failure) {
             failureCount.increment();
             System.out.println(describeFailure(seed, failure));
           }

@@ -64,7 +64,7 @@ final class Server {
   private boolean isDestroyed;
 
   /** The running process may not have noticed that a file is corrupt. */
-  private boolean hasLatentDamage;
+  boolean hasLatentDamage;
 
   /** The mark's creation count at the last loss of data. */
   private int lossMarkCount;

@@ -13,6 +13,7 @@ import dev.tiller.server.log.model.PeerFrame;
 import dev.tiller.server.log.storage.IncompatibleDataException;
 import dev.tiller.server.network.WorkerConnectionLimit;
 import dev.tiller.server.node.ServerNode;
+import java.io.IOError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -61,6 +62,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     }
     logThreads.put(LogThread.APPLY, threads.get(Component.REPLICA));
     logThreads.get(LogThread.WRITER).setTaskCostNanos(cluster.syncNanos);
+    getAllThreads().forEach(thread -> thread.ioErrorHandler = this::restartAfterDamagedRead);
     ioThread = logThreads.get(LogThread.CONSENSUS);
     connectionLimit = new WorkerConnectionLimit(cluster.maxWorkerConnectionCount);
     node = new ServerNode(server.id, this, events.random.nextLong());
@@ -280,6 +282,15 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
       throw new Violation("%s failed: %s", server, reason);
     }
     server.crashProcess(true);
+  }
+
+  /** A server exits when it needs damaged content of a mapped part, and its unit restarts it. */
+  private void restartAfterDamagedRead(IOError error) {
+    if (!server.hasLatentDamage) {
+      throw error;
+    }
+    server.crashProcess(true);
+    events.scheduleAction(0, server::start);
   }
 
   private void receiveFrame(Peer sender, PeerFrame frame) {

@@ -2,8 +2,10 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MICROSECOND;
 
+import java.io.IOError;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * A serial executor that interleaves with others at random, and can be paused, slowed or killed.
@@ -24,6 +26,12 @@ final class SimulatedThread implements Executor {
   private long busyUntilNanos;
   private long chargedNanos;
 
+  /** Gets the error that ends this thread's process after a read of a damaged mapped file. */
+  Consumer<IOError> ioErrorHandler =
+      error -> {
+        throw error;
+      };
+
   SimulatedThread(EventQueue events, String name) {
     this.events = events;
     this.name = name;
@@ -40,7 +48,7 @@ final class SimulatedThread implements Executor {
   /** Runs {@code task} at once if the thread is idle, which saves an event. */
   void deliverTask(Runnable task) {
     if (isRunning() && tasks.isEmpty() && getBusyNanos() == 0) {
-      task.run();
+      runTask(task);
     } else {
       execute(task);
     }
@@ -96,6 +104,14 @@ final class SimulatedThread implements Executor {
     }
   }
 
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (IOError error) {
+      ioErrorHandler.accept(error);
+    }
+  }
+
   private void runTasks() {
     stepCount = 0;
     int limit = taskCostNanos == 0 ? 16 : 1;
@@ -103,7 +119,7 @@ final class SimulatedThread implements Executor {
         count < limit && getBusyNanos() == 0 && isRunning() && !tasks.isEmpty();
         count++) {
       busyTaskCount++;
-      tasks.remove().run();
+      runTask(tasks.remove());
     }
     if (tasks.isEmpty()) {
       busyTaskCount = 0;
