@@ -25,4 +25,30 @@ class LeaseLimitsTest extends DirectedTest {
 
     assertThat(getRuns("service")).hasSize(1);
   }
+
+  @Test
+  void promisesWithARoundTripOfTwoSecondsStopNoTask() {
+    assertTaskOutlastsStalledDisks(2 * SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("N1460: a gateway discards a request that no majority has answered within 3 s")
+  void promisesWithARoundTripOfFourSecondsStopNoTask() {
+    assertTaskOutlastsStalledDisks(4 * SECOND);
+  }
+
+  private void assertTaskOutlastsStalledDisks(long peerRoundTripNanos) {
+    startCluster(3, 1);
+    runJob(Jobs.createService("service", 1));
+
+    var _ = faults.stallAllDisks();
+    for (Server source : cluster.servers) {
+      for (Server target : cluster.servers) {
+        var _ = cluster.network.impairPackets(source.id, target.id, 0, peerRoundTripNanos / 2);
+      }
+    }
+    cluster.runFor(60 * SECOND);
+
+    assertThat(getRuns("service")).singleElement().matches(TaskChecker.Run::isRunning);
+  }
 }
