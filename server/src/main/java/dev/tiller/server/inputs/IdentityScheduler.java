@@ -3,12 +3,14 @@ package dev.tiller.server.inputs;
 import dev.tiller.core.fairness.FairQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
 import dev.tiller.protocol.wire.IdentityStamp;
 import dev.tiller.server.admission.ShareContext;
 import java.util.Comparator;
@@ -47,7 +49,6 @@ final class IdentityScheduler {
   static final class Entry {
     private final String jobName;
     private final long taskId;
-    private final TaskTemplate template;
     private final Supplier<@Nullable AssignedSlot> findSlot;
     private final Runnable onSigned;
     private TaskIdentity identity = TaskIdentity.NONE;
@@ -59,19 +60,13 @@ final class IdentityScheduler {
     private boolean isRemoved;
 
     /**
-     * @param template as the state stores it, which may be packed
      * @param findSlot returns null if no connection needs the task's inputs
      * @param onSigned runs after each signature, also a failed one
      */
     Entry(
-        String jobName,
-        long taskId,
-        TaskTemplate template,
-        Supplier<@Nullable AssignedSlot> findSlot,
-        Runnable onSigned) {
+        String jobName, long taskId, Supplier<@Nullable AssignedSlot> findSlot, Runnable onSigned) {
       this.jobName = jobName;
       this.taskId = taskId;
-      this.template = template;
       this.findSlot = findSlot;
       this.onSigned = onSigned;
     }
@@ -167,15 +162,19 @@ final class IdentityScheduler {
     long nowMillis = environment.readWallMillis();
     AssignedSlot assigned = entry.findSlot.get();
     Task task = assigned == null ? null : Slots.findTask(assigned.slot(), entry.taskId);
-    if (assigned == null || task == null || !environment.isLeased(state, task)) {
+    JobState job = state.findJob(entry.jobName);
+    // A stopping task can outlive its revision, and with it the content of its template.
+    JobVersion version = job == null || task == null ? null : job.findRevision(task.getRevision());
+    if (assigned == null || task == null || version == null || !environment.isLeased(state, task)) {
       boolean delaysStart = task != null && !Slots.isStarted(task);
       waitUntil(entry, nowMillis + (delaysStart ? 0 : RENEWAL_RETRY_MILLIS));
       return;
     }
+    TaskTemplate template = version.getSpec().getTask();
     entry.isSigning = true;
     signingCount++;
     signingExecutor.execute(() -> {
-      TaskIdentity identity = signer.signTokens(state, assigned, task, entry.template, nowMillis);
+      TaskIdentity identity = signer.signTokens(state, assigned, task, template, nowMillis);
       executor.execute(() -> {
         chargeSignatures(source, flow, identity.tokensByPath().size());
         recordSignature(entry, identity, nowMillis);

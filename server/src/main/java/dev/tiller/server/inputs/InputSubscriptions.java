@@ -200,13 +200,11 @@ final class InputSubscriptions {
 
   private Group createGroup(Revision revision) {
     var group = new Group(revision, nowNanos);
-    JobVersion version = findVersion(revision.jobName(), revision.revision());
-    if (revision.taskId() != 0 && version != null) {
+    if (revision.taskId() != 0) {
       group.identityEntry =
           new IdentityScheduler.Entry(
               revision.jobName(),
               revision.taskId(),
-              version.getSpec().getTask(),
               () -> findSubscribedSlot(group),
               () -> group.subscriptions.values().forEach(this::queueSubscription));
     }

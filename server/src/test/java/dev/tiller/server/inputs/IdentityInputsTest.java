@@ -149,6 +149,29 @@ class IdentityInputsTest {
     assertThat(renewed.messages).hasSize(200);
   }
 
+  /** N1401: the state no longer has the content of that revision either. */
+  @Test
+  void stoppingTaskOfADroppedRevisionGetsNoJwt() {
+    putLargeJob(0);
+    Task task = fixture.getTasks("large").getFirst();
+    Connection connection = fixture.subscribeToJob("large");
+    fixture.sendAllInputs();
+    for (int revision = 1; revision <= 20; revision++) {
+      putLargeJob(revision);
+    }
+    assertThat(fixture.getTasks("large")).anyMatch(live -> live.getId() == task.getId());
+    assertThat(fixture.getState().findJob("large").findRevision(task.getRevision())).isNull();
+
+    fixture.advanceBy(5_000);
+
+    assertThat(connection.messages).hasSize(1);
+  }
+
+  private void putLargeJob(int revision) {
+    String value = Integer.toString(revision).repeat(4_000);
+    fixture.putJob("large", "'env':{'A':'%s'},%s".formatted(value, IDENTITY_FILE));
+  }
+
   @Test
   void closedConnectionCausesNoRenewals() {
     fixture.putJob("many", "'count':100," + IDENTITY_FILE);

@@ -192,7 +192,9 @@ class WorkerListenerTest {
     try (Closer closer = Closer.create()) {
       List<SocketChannel> sockets = new ArrayList<>();
       for (int index = 0; index < 4 * MAX_CONNECTION_COUNT; index++) {
-        sockets.add(closer.register(SocketChannel.open(new InetSocketAddress(HOST, port))));
+        sockets.add(
+            closer.register(
+                SocketChannel.open(new InetSocketAddress(InetAddress.ofLiteral(HOST), port))));
       }
       // Connections are accepted in order, so any result shows that the server has seen the others.
       transport
