@@ -45,6 +45,43 @@ class LostWorkerSurgeTest {
     assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
   }
 
+  /** N1400. */
+  @Test
+  void rolloutAfterAScaleDownHasNoMoreExtraTasksThanMaxSurge() {
+    keepExtraTaskThroughAScaleDown();
+
+    job.submitRelease("v3");
+
+    assertThat(listExtraTasks()).hasSize(1);
+  }
+
+  @Test
+  void extraTaskThatAScaleDownHasKeptEndsWithTheNextRollout() {
+    keepExtraTaskThroughAScaleDown();
+    assertThat(listExtraTasks()).hasSize(1);
+
+    job.submitRelease("v3");
+    job.fleet.renewWorker(job.getTask(0).getWorkerId());
+    job.runSeconds(20);
+
+    assertThat(job.listCommands()).containsExactly("v3", "v3", "v3");
+  }
+
+  /** The extra task in slot 4 covers for slot 0, whose worker is disconnected. */
+  private void keepExtraTaskThroughAScaleDown() {
+    job.fleet.addWorkers(6, 100, "dc1");
+    job.spec.setCount(4).getUpdateBuilder().setMaxParallel(3).setMaxSurge(1);
+    job.runRelease("v1");
+    job.fleet.disconnectWorker(job.getTask(0).getWorkerId());
+    job.runRelease("v2");
+    job.spec.setCount(3);
+    job.scaleJob(3);
+  }
+
+  private List<Task> listExtraTasks() {
+    return job.fixture.getTasks(RolloutFixture.NAME).stream().filter(Task::getExtra).toList();
+  }
+
   @Test
   @ExpectedToFail("N452: without a spare worker, max_surge lets no further task stop")
   void rolloutEndsWithOneVersionAfterTheSpareWorkerIsLost() {

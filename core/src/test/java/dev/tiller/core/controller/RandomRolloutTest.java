@@ -87,6 +87,7 @@ class RandomRolloutTest {
       Command command = takeStep();
       try {
         invariants.checkStep(before, fixture.getState(), command);
+        assertExtraTasksStartWithinMaxSurge(before);
         // A worker that joins raises the usage of a system job, whatever the quota.
         if (IntStream.range(0, WORKER_COUNT)
             .allMatch(id -> before.findWorker(id).info().equals(fleet.getWorker(id).info()))) {
@@ -112,6 +113,24 @@ class RandomRolloutTest {
   @Test
   void systemCanariesAwaitPromotionWhileTheOtherWorkersAreLost() {
     everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(228);
+  }
+
+  /** A scale-down or a lowered {@code max_surge} can leave more, but no further slot is filled. */
+  private void assertExtraTasksStartWithinMaxSurge(ClusterState before) {
+    JobState current = fixture.getState().findVisibleJob(NAME);
+    if (current == null) {
+      return;
+    }
+    List<Slot> extraSlots =
+        current.slots().toList().stream()
+            .filter(slot -> slot.getTask().getExtra() && !Slots.isStopping(slot.getTask()))
+            .toList();
+    if (extraSlots.stream()
+        .anyMatch(slot -> Slots.getLiveTask(slot, 0).getId() > before.getLastTaskId())) {
+      assertThat(extraSlots.size())
+          .as("the extra tasks")
+          .isLessThanOrEqualTo(current.getSpec().getUpdate().getMaxSurge());
+    }
   }
 
   private static String describeJob(ClusterState state) {

@@ -15,6 +15,7 @@ import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,33 @@ public final class AvailabilityBudget {
         index = table.findNext(SlotFlag.EXTRA_SILENT, index + 1)) {
       extraCount++;
     }
-    return extraCount;
+    return surgeCount == 0 ? extraCount : limitToMaxSurge(extraCount);
+  }
+
+  /**
+   * A scale-down can leave extra tasks above the extra slots. While they are kept, they count
+   * towards {@code max_surge}, and empty extra slots wait.
+   */
+  private int limitToMaxSurge(int extraCount) {
+    int endIndex = spec.getCount() + extraCount;
+    if (table.findNext(SlotFlag.SURPLUS_EXTRA, endIndex) < 0) {
+      return extraCount;
+    }
+    long keptCount =
+        table.streamIndexes(SlotFlag.SURPLUS_EXTRA).filter(index -> index >= endIndex).count();
+    long excessCount = keptCount + surgeCount - spec.getUpdate().getMaxSurge();
+    int firstEmptyIndex =
+        IntStream.range(spec.getCount(), endIndex).filter(this::isEmpty).findFirst().orElse(endIndex);
+    int index = endIndex;
+    while (excessCount > 0 && index > Math.max(firstEmptyIndex, endIndex - surgeCount)) {
+      excessCount -= isEmpty(--index) ? 1 : 0;
+    }
+    return index - spec.getCount();
+  }
+
+  private boolean isEmpty(int index) {
+    Slot slot = goal.job().slots().get(index);
+    return slot == null || !slot.hasTask() || Slots.isStopping(slot.getTask());
   }
 
   /** Returns how many more slots may desire an unpromoted revision. It is negative for too many. */
