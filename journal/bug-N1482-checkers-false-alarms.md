@@ -9,6 +9,7 @@
 | 40037444 | A system job stayed blocked for 1.1 s of a disk stall, although it fitted | An earlier gang needed that room, and had its other task's room beside a hold on another worker | A gang's room includes what the holds of other jobs leave |
 | 40049346 | A job stayed blocked for a few entries, although it fitted | Two earlier gangs each fitted beside it, but not both, and both then started | The shares of their room that earlier gangs need add up, as those of large jobs do |
 | 40056678 | A leader read a job's content from a part that a fault had corrupted, and its `IOError` ended the run | A server [exits then](../docs/storage.md#job-contents), which the simulator did not model | That server crashes and restarts, if one of its files was corrupted |
+| 40077093 | A job started where an earlier blocked job fitted | That job had victims elsewhere for all its tasks, and so [left](reservation-ledger.md) what a third job's victims had freed. The started job ranked between the two | Any job up to the rank of the worker's holder, not only the holder |
 | -40036196, after the fix of [N455](bug-N455-quarantine-beside-canary.md) | A canary awaited its promotion in an extra slot | That is the fix | Such a task within `max_surge`, if the old version starts none |
 
 **Tests.** `DownloadTest.systemJobPassesTheOnlyWorkerThatLacksAnUnavailableArtifact` and `ProgressCheckerTest.slotThatAnotherVersionVacatedIsNoCanaryOfAFailedRollout` failed with the seeds' messages before.

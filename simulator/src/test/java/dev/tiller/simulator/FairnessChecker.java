@@ -137,7 +137,10 @@ final class FairnessChecker {
     });
   }
 
-  /** A job with victims elsewhere for all its tasks leaves to a later job what that has freed. */
+  /**
+   * A job with victims elsewhere for all its tasks leaves to a later job what that has freed, and
+   * so to any job that ranks between the two.
+   */
   private static boolean haveOwnVictims(
       ClusterState state, JobState waiting, JobState placed, WorkerState worker) {
     int awaitedTaskCount =
@@ -146,8 +149,13 @@ final class FairnessChecker {
             .map(other -> HoldQueues.findPreemptionHold(other, waiting.name()))
             .mapToInt(hold -> hold == null ? 0 : hold.getAwaitedTaskCount())
             .sum();
-    return HoldQueues.findPreemptionHold(worker, placed.name()) != null
-        && awaitedTaskCount >= Math.max(1, LargeJobs.countVacancies(waiting));
+    return awaitedTaskCount >= Math.max(1, LargeJobs.countVacancies(waiting))
+        && HoldQueues.listHolds(worker).stream()
+            .filter(hold -> hold.getAwaitedTaskCount() > 0)
+            .map(hold -> state.findVisibleJob(hold.getJobName()))
+            .anyMatch(holder ->
+                holder != null
+                    && (holder.name().equals(placed.name()) || goesBefore(placed, holder)));
   }
 
   static boolean goesBefore(JobState waiting, JobState placed) {

@@ -84,7 +84,10 @@ public final class AvailabilityBudget {
         table.streamIndexes(SlotFlag.SURPLUS_EXTRA).filter(index -> index >= endIndex).count();
     long excessCount = keptCount + surgeCount - spec.getUpdate().getMaxSurge();
     int firstEmptyIndex =
-        IntStream.range(spec.getCount(), endIndex).filter(this::isEmpty).findFirst().orElse(endIndex);
+        IntStream.range(spec.getCount(), endIndex)
+            .filter(this::isEmpty)
+            .findFirst()
+            .orElse(endIndex);
     int index = endIndex;
     while (excessCount > 0 && index > Math.max(firstEmptyIndex, endIndex - surgeCount)) {
       excessCount -= isEmpty(--index) ? 1 : 0;
