@@ -7,6 +7,9 @@ A log of the passes showed the first pass of three others 8 s later, after 15,00
 
 **Fix.** The command that starts a system job also makes its claim. Such a command is decided serially, as the job's passes are.
 
+**Runs.** Before the fix, three of four setups with these system jobs and tiny services reported `task_starved`, and all four preempted 7 to 27 tasks. After it, two runs of `wave --with all --weight 20` had no violation; the one that logged preemptions had none.
+An earlier run had also reported two `healthy_task_stopped` with the reason `JOB_STOPPED`, and kept no records. None of these runs did. They may have been such victims, whose need the checker did not see.
+
 **Not chosen.** A first pass outside the fair queue would let a namespace take the leader's time with many system jobs.
 
 **Remains.** A large job, and a system job whose dependencies complete, still claim from their first pass.

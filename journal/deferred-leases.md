@@ -88,3 +88,5 @@ Plans that replace lost tasks do not count toward `BulkWindow`, so nothing paces
 
 - A site that is lost without the leader, or that is only a part of a datacenter: tasks that are placed in the next 0.5 s wait for their lease. Deferring after a follower's silence would shorten that to 160 ms, but not close it, and costs every follower fault a commit. Not built.
 - Changes that were in flight at the loss, and a task whose worker's last renewal commits just after its placement.
+  With `SiteLossTest`'s fleet and 2,000 changes a second, 3 of 9,600 changes in four seeds waited 20 to 21.5 s. All were submitted in the last 2 ms before the loss, and placed on the lost site with an ordinary lease.
+  So a maximum of about one lease is to be expected in many runs at that rate. It is the probable cause of the 26.5 s above, whose records were not kept.
