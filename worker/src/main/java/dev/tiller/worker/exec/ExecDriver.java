@@ -34,7 +34,6 @@ import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +41,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,19 +49,13 @@ import org.slf4j.LoggerFactory;
 public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ExecDriver.class);
 
-  /** Past both, the agent must stop renewing, or it would attract tasks that cannot start. */
-  private static final int MAX_UNANSWERED_EXTENSIONS = 5;
-
-  private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
-
   private final MessageChannel<SupervisorEvent> channel;
   private final Attached attached;
   private final ExecSettings settings;
   private final StoredResults storedResults;
   private final List<TaskReport> earlierResults;
-  private final AtomicInteger unansweredExtensionCount = new AtomicInteger();
+  private final SupervisorWatchdog watchdog = new SupervisorWatchdog();
   private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
-  private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
   private List<RetainedTask> retainedTasks;
   private Consumer<DownloadStatuses> downloadListener = _ -> {};
@@ -240,7 +232,7 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
   public void deliverReports(Executor loop) {
     SupervisorEvent event;
     while ((event = channel.receiveMessage()) != null) {
-      lastEventNanos = System.nanoTime();
+      watchdog.recordEvent(event.hasLeasesExtended(), System.nanoTime());
       if (event.hasReport()) {
         TaskReport report = event.getReport();
         loop.execute(() -> listener.accept(report));
@@ -253,8 +245,6 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
       } else if (event.hasDownloadStatuses()) {
         DownloadStatuses statuses = event.getDownloadStatuses();
         loop.execute(() -> downloadListener.accept(statuses));
-      } else if (event.hasLeasesExtended()) {
-        unansweredExtensionCount.decrementAndGet();
       }
     }
     // Frees the agent and its content before the next agent attaches.
@@ -294,9 +284,8 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
 
   @Override
   public void extendLeases(long renewalSentNanos, PromiseTerms terms) {
-    if (unansweredExtensionCount.getAndIncrement() >= MAX_UNANSWERED_EXTENSIONS
-        && System.nanoTime() - lastEventNanos > MAX_SILENCE.toNanos()) {
-      logger.error("the supervisor left {} lease extensions unanswered", unansweredExtensionCount);
+    if (watchdog.recordExtension(System.nanoTime())) {
+      logger.error("the supervisor left {} lease extensions unanswered", watchdog.getUnansweredCount());
       close();
     }
     sendExtension(
