@@ -285,7 +285,8 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
   @Override
   public void extendLeases(long renewalSentNanos, PromiseTerms terms) {
     if (watchdog.recordExtension(System.nanoTime())) {
-      logger.error("the supervisor left {} lease extensions unanswered", watchdog.getUnansweredCount());
+      logger.error(
+          "the supervisor left {} lease extensions unanswered", watchdog.getUnansweredCount());
       close();
     }
     sendExtension(
