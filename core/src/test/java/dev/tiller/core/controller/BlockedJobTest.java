@@ -178,6 +178,32 @@ class BlockedJobTest {
     }
   }
 
+  /** N1485. */
+  @Test
+  void reservationBehindAPreemptedServiceKeepsNoJobWaitingForLong() {
+    fleet.addWorkers(1, 4000, "dc1");
+    fleet.runJob(createBatch("first", 1, 1000));
+    fleet.runJob(createSpec("large", 1, 4000));
+    fixture.advanceBy(1);
+    fleet.runJob(createSpec("service", 2, 1000));
+    fleet.reportEnds(fixture.getTasks("first"), StopReason.COMPLETED);
+
+    for (int index = 0; index < 10; index++) {
+      String name = "urgent-" + index;
+      fleet.runJob(createBatch(name, 1, 3000).setPriority(90));
+      assertThat(fixture.getTasks("service")).hasSize(1);
+      fleet.reportEnds(fixture.getTasks(name), StopReason.COMPLETED);
+      fleet.reportUntilSettled();
+      advanceSeconds(11);
+      String smallName = "small-" + index;
+      fleet.runJob(createBatch(smallName, 1, 1000));
+      advanceSeconds(21);
+      assertThat(fixture.getTasks(smallName)).as(smallName).hasSize(1);
+      fleet.reportEnds(fixture.getTasks(smallName), StopReason.COMPLETED);
+      fleet.reportUntilSettled();
+    }
+  }
+
   @Test
   void reservationBehindServicesThatNeverEndKeepsNoJobWaitingForLong() {
     fleet.addWorkers(1, 4000, "dc1");

@@ -3,6 +3,7 @@ package dev.tiller.core.placement.reservation;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.placement.WaitingJob;
 import dev.tiller.core.placement.WorkerChanges;
@@ -101,11 +102,12 @@ public final class StarvationGuard {
     }
   }
 
-  /** A service's task that has crashed, or failed its health check, comes back. */
+  /** A service's task that has crashed, failed its health check or was preempted comes back. */
   private boolean isTurnover(AssignedSlot vacated) {
     Task task = vacated.slot().getTask();
     return Slots.isStopping(task)
         && !Slots.isFailure(task.getStopReason())
+        && task.getStopReason() != StopReason.PREEMPTED
         && !ReservationSearch.isBatchTask(proposed.getState(), vacated);
   }
 
