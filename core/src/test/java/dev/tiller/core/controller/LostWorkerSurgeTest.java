@@ -7,6 +7,8 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rollout with {@code max_surge} loses a worker, so that its extra slot holds the last one. */
@@ -65,6 +67,21 @@ class LostWorkerSurgeTest {
     job.runSeconds(20);
 
     assertThat(job.listCommands()).containsExactly("v3", "v3", "v3");
+  }
+
+  /** N1580. Slot 0 is unavailable, so a move makes it two. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void drainAfterAScaleDownMovesATaskWithinMaxUnavailable(int maxUnavailable, boolean isMoved) {
+    job.spec.setMaxUnavailable(maxUnavailable);
+    keepExtraTaskThroughAScaleDown();
+    int drainedId = job.getTask(1).getWorkerId();
+
+    fleet.drainWorker(drainedId, /* deadlineMillis= */ 3_600_000);
+    job.runSeconds(5);
+
+    assertThat(job.getTask(1).getWorkerId() != drainedId).isEqualTo(isMoved);
+    assertThat(listExtraTasks()).hasSize(1);
   }
 
   /** The extra task in slot 4 covers for slot 0, whose worker is disconnected. */

@@ -120,7 +120,7 @@ public final class AvailabilityBudget {
 
   /** Returns whether the rollout may stop one more available task. */
   public boolean allowsUpdate() {
-    return getRolloutAllowance() > 0 && !hasUntriedExtraSlot() && allowsStop(getUpdateLimit());
+    return getRolloutAllowance() > 0 && !hasUntriedExtraSlot() && allowsStop(getUpdateLimit(), spareCount);
   }
 
   /** Returns whether the rollout may replace the outdated task of an extra slot, which is spare. */
@@ -140,7 +140,16 @@ public final class AvailabilityBudget {
 
   /** Returns whether a drain or a move may stop one more available task. */
   public boolean allowsMove() {
-    return allowsStop(spec.getMaxUnavailable());
+    return allowsStop(spec.getMaxUnavailable(), countExtraTasksForMoves());
+  }
+
+  /**
+   * An extra task that a scale-down has left above the extra slots replaces one that {@link
+   * #limitToMaxSurge} leaves empty. An update cannot use it, because it does not try the target.
+   */
+  private int countExtraTasksForMoves() {
+    return Math.max(
+        spareCount, Math.min(surgeCount, spareCount + table.getCount(SlotFlag.SURPLUS_EXTRA)));
   }
 
   /**
@@ -233,23 +242,23 @@ public final class AvailabilityBudget {
       return "%d tasks cannot leave workers that have disk_pressure"
           .formatted(table.getCount(SlotFlag.UPDATE_BLOCKED));
     }
-    return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit());
+    return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit(), spareCount);
   }
 
   /** The same for a drain or a move. */
   public @Nullable String describeMoveWait() {
-    return describeWait("max_unavailable", spec.getMaxUnavailable());
+    return describeWait("max_unavailable", spec.getMaxUnavailable(), countExtraTasksForMoves());
   }
 
-  private @Nullable String describeWait(String limitName, int limit) {
-    if (allowsStop(limit)) {
+  private @Nullable String describeWait(String limitName, int limit, int extraCount) {
+    if (allowsStop(limit, extraCount)) {
       return SlotDownloads.describeWait(table);
     }
-    if (spareCount < surgeCount && goal.isFallbackDisabled() && getRolloutAllowance() == 0) {
+    if (extraCount < surgeCount && goal.isFallbackDisabled() && getRolloutAllowance() == 0) {
       return "the previous version cannot start in an extra slot; set canary or max_surge to 0";
-    } else if (spareCount < surgeCount) {
+    } else if (extraCount < surgeCount) {
       return "%d of %d extra slots are healthy, and max_surge is %d"
-          .formatted(spareCount, surgeCount, spec.getUpdate().getMaxSurge());
+          .formatted(extraCount, surgeCount, spec.getUpdate().getMaxSurge());
     }
     return "%d of %d slots are unavailable, and %s is %d"
         .formatted(getUnavailableCount(), table.getCount(SlotFlag.REGULAR), limitName, limit);
@@ -258,8 +267,8 @@ public final class AvailabilityBudget {
   /**
    * With {@code max_surge}, a task stops only once an extra slot covers for it, or all are healthy.
    */
-  private boolean allowsStop(int limit) {
-    int allowedCount = spareCount < surgeCount ? spareCount : Math.max(limit, spareCount);
+  private boolean allowsStop(int limit, int extraCount) {
+    int allowedCount = extraCount < surgeCount ? extraCount : Math.max(limit, extraCount);
     return getUnavailableCount() < allowedCount;
   }
 
