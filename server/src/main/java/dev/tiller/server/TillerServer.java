@@ -86,11 +86,11 @@ public final class TillerServer implements AutoCloseable {
   private static final Duration WORKER_MOVE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TICK_INTERVAL = Duration.ofNanos(Timeouts.TICK_NANOS);
 
-  // Not static, so that logging can initialize while the configuration is parsed.
   /** Signatures take at most a quarter of the cores. A thread starts only with the first JWTs. */
   private static final int SIGNING_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
+  // Not static, so that logging can initialize while the configuration is parsed.
   private final Logger logger = LoggerFactory.getLogger(TillerServer.class);
   private final ServerConfig config;
   private final ServerHooks hooks;
