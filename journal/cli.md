@@ -170,6 +170,15 @@ No request moves the median by more than 0.4 ms in the quiet seconds. They are f
 
 ## The commands beside a wave at 55ea792
 
-Beside the commands that [docs/cli.md](../docs/cli.md#completion-and-startup-time) times, back to back, and an open overview page, the wave's start latency was p50 4.8 ms, p99 28 ms and max 120 ms.
+These times were taken on the reference cluster during a wave, over loopback HTTP. The cluster, its load and the commands shared 30 cores of an AMD EPYC machine.
+
+| Command | Time |
+|---|---|
+| 33 reads and writes, 112 runs in all | median 0.36 s, max 0.78 s (`job plan`) |
+| The web UI's requests, `/metrics` and `/openapi.json`, 88 runs | median 0.03 s, max 0.26 s |
+| `worker list --all`, `cluster backup`, `job list --json`, `job list --all` | 0.5 s, 0.7 s, 0.8 s, 0.9 s |
+| `task list --json` (55 MB), `task list --all` (30 MB) | 1.8 s, 3.3 s |
+
+Beside these commands, back to back, and an open overview page, the wave's start latency was p50 4.8 ms, p99 28 ms and max 120 ms.
 The same trace alone had 4.1, 24 and 85 ms. In a second pair, while the host took several cores, the p99 was 345 ms beside the commands and
 537 ms alone, and the slowest command took 0.87 s.
