@@ -120,7 +120,9 @@ public final class AvailabilityBudget {
 
   /** Returns whether the rollout may stop one more available task. */
   public boolean allowsUpdate() {
-    return getRolloutAllowance() > 0 && !hasUntriedExtraSlot() && allowsStop(getUpdateLimit(), spareCount);
+    return getRolloutAllowance() > 0
+        && !hasUntriedExtraSlot()
+        && allowsStop(getUpdateLimit(), spareCount);
   }
 
   /** Returns whether the rollout may replace the outdated task of an extra slot, which is spare. */
@@ -242,7 +244,9 @@ public final class AvailabilityBudget {
       return "%d tasks cannot leave workers that have disk_pressure"
           .formatted(table.getCount(SlotFlag.UPDATE_BLOCKED));
     }
-    return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit(), spareCount);
+    return countWaitingUpdates() == 0
+        ? null
+        : describeWait("max_parallel", getUpdateLimit(), spareCount);
   }
 
   /** The same for a drain or a move. */
