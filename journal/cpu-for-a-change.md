@@ -115,7 +115,7 @@ Two runs at scale 0.1, on a loaded machine, reported `task_starved` for system j
 
 | Step | Estimate |
 |---|---|
-| **Space entries by 2 or 3 ms instead of 1** ([batching.md](batching.md)). It needs a run on a quiet host, and the simulator's latency tests | At 2,000/s, in two or three periods each: 778, 347 and 266 entries a second for 1, 2 and 3 ms; a follower took 1,295, 1,245 and 1,143 µs, and the mean start 23, 19 and 15 ms. The host withheld 1.7, 3.0 and 0.6 vCPUs, which may explain the last |
+| **Space entries by 2 or 3 ms instead of 1** ([batching.md](batching.md)). On separate machines it [showed no gain](entry-interval-and-release-runs.md#the-entry-interval) | At 2,000/s, in two or three periods each: 778, 347 and 266 entries a second for 1, 2 and 3 ms; a follower took 1,295, 1,245 and 1,143 µs, and the mean start 23, 19 and 15 ms. The host withheld 1.7, 3.0 and 0.6 vCPUs, which may explain the last |
 | Let plans share a worker that has room for all of them. Each partition then needs ports of its own | Up to 11% of the leader's thread at scale 0.1, less at full size |
 | Hash the packed spec instead of the request's canonical JSON. Records of the old hash must still match | 12% of HTTP |
 | `ServiceCache` compares all jobs every 100 ms to find created ones, also when no template names a missing job | 1% of a follower |

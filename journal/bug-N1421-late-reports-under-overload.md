@@ -1,0 +1,22 @@
+# N1421: under overload, a rollout replaces running tasks whose reports are late
+
+**Open.** It has no test: it took 20,000 workers on separate machines, three times the load that the cluster can take, and a server's power loss.
+
+**Symptom.** One of two [runs of `target-wave`](entry-interval-and-release-runs.md#target-wave) had 35 `budget_exceeded`. An earlier one had four.
+
+**What the records show.** I traced the five that were printed, in four jobs. In each, a scaling had started the tasks 5 to 8.5 s before the job's next update was acknowledged.
+The update at once stopped more of them than `max_parallel` allows, and replaced the rest in turn. For example, of 26 tasks that started within 0.1 s, seven stopped together 7.5 s later.
+
+All five lie between 45 and 64 s into the run. Around that time 11,226 of the workers, on every fleet host, logged late grants: 5.8 s at the median, and 19 s at most. No lease expired, but there was no slack left.
+Each server has two loops for its workers. On the three followers that had most of them, those ran or waited for a CPU 70 to 85% of the time. The followers also had mixed collections of 0.1 to 0.6 s, and the handshakes of the workers that moved.
+
+**Cause.** A rollout replaces a task that is not known to be healthy at once, [without using the budget](../docs/availability.md#the-availability-budget). Reports take the same path as renewals, so they were probably as late. The leader's view of those tasks was not logged.
+So the servers followed their rule, and the job still had fewer running tasks than its budget promises. The run's one `needless_extra_slot` is from the same seconds, and was not traced.
+
+**Options, none built.**
+
+| Option | Cost |
+|---|---|
+| A task that has no report yet counts against the budget | An update waits for each predecessor's first report, and for ever behind a task that cannot start, unless a timeout ends that |
+| The leader admits fewer changes while gateways' reports are late | It removes the cause, and protects the leases too. It needs a signal from the gateways that one slow server cannot abuse |
+| More loops for workers on 8 vCPUs | Those machines were only 10 to 21% idle |
