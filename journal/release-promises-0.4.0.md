@@ -5,7 +5,7 @@ It found one bug, [N1440](bug-N1440-burst-of-grants.md), which it fixed, and nin
 
 ## How the promises have changed
 
-The comparison is model-labelled, and its base is a list of the brief's promises and those of commit 3d02ebf. The brief's P1 to P5 and F1 to F3 are all still made.
+The comparison is model-labelled, and its base is a list of the required promises and those of commit 3d02ebf. The required P1 to P5 and F1 to F3 are all still made.
 
 | Kind | Promises |
 |---|---|
