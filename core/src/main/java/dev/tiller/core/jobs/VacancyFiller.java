@@ -133,7 +133,8 @@ final class VacancyFiller {
       while (needsWorker && !offered.isEmpty()) {
         int workerId = offered.remove();
         needsWorker =
-            startPinnedVacancy(classifier, workerId) || !startTask(index, version, workerId);
+            startPinnedVacancy(classifier, vacancies, workerId)
+                || !startTask(index, version, workerId);
       }
     }
     if (needsPass) {
@@ -175,11 +176,16 @@ final class VacancyFiller {
   }
 
   /** Returns whether a vacancy whose volume is on the worker has started. */
-  private boolean startPinnedVacancy(SlotClassifier classifier, int workerId) {
+  private boolean startPinnedVacancy(SlotClassifier classifier, Vacancies vacancies, int workerId) {
     for (int index : new SlotReservations(proposed, goal, tracked).listPinnedVacancies(workerId)) {
       if (!edit.hasEdited(index)) {
         table.refreshSlot(classifier, index);
-        return table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index);
+        // A slot that cannot start the stable version there may still become a canary.
+        return (table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index))
+            || (!table.hasFlag(index, vacancies.flag())
+                && vacancies.containsSlot(index)
+                && isCandidate(index, vacancies.version())
+                && startTask(index, vacancies.version(), workerId));
       }
     }
     return false;

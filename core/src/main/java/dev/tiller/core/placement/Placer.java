@@ -363,25 +363,37 @@ public final class Placer {
     if (offer == null) {
       return;
     }
+    WorkerState worker = offer.worker();
     WaitingJob job = offer.job();
-    holdVacatedWorker(offer.worker().id(), job);
-    long lastTaskId = proposed.getState().getLastTaskId();
-    List<Integer> offeredIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
-    List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
-    client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
-    int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
-    ledger.offers.recordPlacements(
-        offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
-    if (placedCount == 0) {
+    holdVacatedWorker(worker.id(), job);
+    boolean hasPlaced = offerWorker(job, worker, offer.taskCount());
+    // A declined worker passes the job's rank, which its other request shares.
+    for (WaitingJob other : waitingJobs.listJobs(job.name)) {
+      if (!hasPlaced
+          && !other.equals(offer.job())
+          && other.countFits(worker) > 0
+          && other.acceptsWorker(proposed, worker)) {
+        job = other;
+        hasPlaced = offerWorker(other, worker, 1);
+      }
+    }
+    if (!hasPlaced) {
       offerDispatcher.declineOffer(offer);
-      // The worker now passes the job's rank, which its other request shares.
-      waitingJobs.listJobs(job.name).stream()
-          .filter(other -> !other.equals(job) && other.countFits(offer.worker()) > 0)
-          .forEach(searches::requestSearch);
     } else if (job.isUnsatisfiable && job.isBlocked() && job.getTaskCount() > 0) {
       job.isUnsatisfiable = false;
       searches.requestSearch(job);
     }
+  }
+
+  /** Returns whether any of {@code taskCount} tasks was placed. */
+  private boolean offerWorker(WaitingJob job, WorkerState worker, int taskCount) {
+    long lastTaskId = proposed.getState().getLastTaskId();
+    List<Integer> offeredIds = Collections.nCopies(taskCount, worker.id());
+    List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
+    client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
+    int placedCount = (int) (proposed.getState().getLastTaskId() - lastTaskId);
+    ledger.offers.recordPlacements(worker, job.demand, Math.min(placedCount, workerIds.size()));
+    return placedCount > 0;
   }
 
   private boolean checkNextHold() {

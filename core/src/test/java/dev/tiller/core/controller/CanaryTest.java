@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,26 @@ class CanaryTest {
     assertThat(job.getJob().slots().toList()).hasSize(1);
     job.runSeconds((int) (RolloutFixture.DEADLINE_MILLIS / 1_000));
     assertThat(job.getStatus()).isEqualTo(FAILED);
+  }
+
+  /** N1486. Slot 0 may not use the worker with the volume of slot 1, and v1 fits on no worker. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void emptySlotWithAVolumeBecomesTheCanaryBehindOneWithout() {
+    fleet.addWorkers(1, 1000, "dc2");
+    spec.setCount(2);
+    job.requireDistinctHosts();
+    job.runRelease("v1");
+    fleet.reportHealth(job.getTask(1), false);
+    job.addVolume();
+    job.setDatacenter("dc2");
+    job.runRelease("v2");
+    List.of(2, 1, 0).forEach(job::removeWorker);
+    fleet.reportEnds(List.of(job.getTask(1)), StopReason.FAILED);
+
+    job.runRelease("v3");
+
+    assertThat(job.listCommands()).containsExactly("v3");
   }
 
   @Test

@@ -40,6 +40,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -107,6 +108,13 @@ class RandomRolloutTest {
       }
     }
     assertGoodVersionSucceeds();
+  }
+
+  /** N1486: without the fixes, the controller never settles in this seed. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void twoRequestsThatDeclineAWorkerDoNotSearchInALoop() {
+    everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(10_275);
   }
 
   /** N1340. */
