@@ -1,6 +1,6 @@
 # N1421: under overload, a rollout replaces running tasks whose reports are late
 
-**Open.** It has no test: it took 20,000 workers on separate machines, three times the load that the cluster can take, and a server's power loss.
+**Open.** `LateReportTest` has an expected failure for the rollout's part. The late reports took 20,000 workers on separate machines, three times the load that the cluster can take, and a server's power loss.
 
 **Symptom.** One of two [runs of `target-wave`](entry-interval-and-release-runs.md#target-wave) had 35 `budget_exceeded`. An earlier one had four.
 
