@@ -21,7 +21,7 @@ final class SupervisorWatchdogTest {
   @Test
   void supervisorHangsAtTheSixthUnansweredExtension() {
     for (int index = 0; index < 5; index++) {
-      assertThat(watchdog.recordExtension(SECONDS.toNanos(2 * index))).isFalse();
+      assertThat(watchdog.recordExtension(SECONDS.toNanos(2L * index))).isFalse();
     }
 
     assertThat(watchdog.recordExtension(SECONDS.toNanos(10))).isTrue();
