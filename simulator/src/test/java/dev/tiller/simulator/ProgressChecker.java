@@ -289,17 +289,17 @@ final class ProgressChecker {
             .allMatch(Fallback::startsTasks);
   }
 
-  /** A system job's task keeps running while its worker cannot download for the successor. */
+  /** A task keeps running while no worker that it may use can download for the successor. */
   private static boolean isDownloadFailing(JobState job, Slot slot, Machine machine) {
     // If it fails on all workers, the rollout can have succeeded on those that had the artifact.
     boolean wasPassed =
         job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
             && slot.getDownload().getStatus() == SlotDownload.Status.FAILED;
-    return job.getSpec().getType() == JobType.SYSTEM
-        && job.getSpec().getTask().getArtifactsList().stream()
-            .anyMatch(artifact ->
-                artifact.getUrl().endsWith("fail=" + machine.info.getName())
-                    || (wasPassed && artifact.getUrl().endsWith("fail=*")));
+    boolean isSystemJob = job.getSpec().getType() == JobType.SYSTEM;
+    return job.getSpec().getTask().getArtifactsList().stream()
+        .anyMatch(artifact ->
+            (isSystemJob && artifact.getUrl().endsWith("fail=" + machine.info.getName()))
+                || (wasPassed && artifact.getUrl().endsWith("fail=*")));
   }
 
   /**
