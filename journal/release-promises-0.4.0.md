@@ -3,6 +3,23 @@
 A model that had written none of Tiller's code compared the manual with the promises of 0.2.0, and checked histories of real processes against it.
 It found one bug, [N1440](bug-N1440-burst-of-grants.md), which it fixed, and nine statements that were too strong or incomplete. It found no lost write, wrong answer or second live copy within the manual's limits.
 
+## The final run
+
+It ran on `48a5f8e8`, after the last fixes, and took 11 minutes with ten clusters at a time. The machine had 32 cores and a load of about 160, so it judges no latency.
+
+| Part | Recorded | Result |
+|---|---|---|
+| 56 directed schedules | 252,315 operations, 52,560 acknowledged writes, 1,713 steps of faults and operators, 34 periods without a quorum, 3,524 task processes | 54 pass. `sole_voter_rollback` shows its [documented limit](../docs/guarantees.md#where-the-promises-end). `unreachable_floor` violates nothing, but does not reach its trigger |
+| Of those, contention | 31,619 changes, 2,556 refused by the quota; 20,893 placements, 7,934 that left under half a core and 1,181 of the last seat; 173 placements of gangs; 17,291 simulated tasks; 18,380 partitioned steps | No violation, and no failed join |
+| Leases without a leader | 6 stalls of all disks, 32 restarts in place | No task stopped early, outlived `max_lease` or overlapped its successor |
+| Releases | 19 applies, 25 refused ones, 4 reverts, 8 halts, 157 changes of jobs | No violation |
+| Rotations | Two of each; 153 secrets and 207 JWTs that tasks read, with those of the stalls | No violation |
+| Random overlapping faults for 240 s | 31,139 requests, 8,005 acknowledged writes, 80 faults, 780 task processes | No violation |
+| 40 s without faults | 9,912 requests | No violation |
+| Doctored histories | 100 | 99 reported |
+
+The missed one lets a task outlive its job's stop. In this record that job's only stop was undone after 30 ms, which the checker exempts, so the doctored history was legal. With the first task of every job prolonged, it is reported.
+
 ## How the promises have changed
 
 The comparison is model-labelled, and its base is a list of the required promises and those of commit 3d02ebf. The required P1 to P5 and F1 to F3 are all still made.
@@ -49,17 +66,17 @@ Every host is a network namespace, with TLS and real syncs. The harnesses are no
 The checker has three independent views: the events in log order, snapshots from reads, and the tasks' own trace. A real task locks its slot and its devices and binds its port, so the kernel detects an overlap of any length.
 
 **The checkers can fail.** They report 35, 28 and 37 doctored histories. A build without twelve safeguards violated 29 rules in four schedules: capacity, ports, devices, seats, the quota, a job's order of changes, partial gangs,
-a release's limit, P3 and `max_lease`. Two of the twelve went unnoticed. No schedule replaces an array's task in place after lowering `parallelism`; the one for a release's generation got a step of its own, which was not tried on that build.
+a release's limit, P3 and `max_lease`. No report pointed to two of the twelve. No schedule replaces an array's task in place after lowering `parallelism`. A release's generation got a step of its own, which then caught a build without only that safeguard.
 
 ### Relaxations of the earlier harnesses
 
-Each follows the manual.
+Each follows the manual, and a second model accepted them. It noted that the random faults no longer run with the default `max_lease`, and that the exemption for drains accepts any later task of a system job's slot.
 
 | Harness | Now accepts |
 |---|---|
 | `restore` | A hold of 341 s; its timeout was 330 s |
 | `reboots` | No quorum after two or four reboots beside a dead server. It now requires that, and progress when the server returns |
-| `unreachable_floor` | That the rebooted server serves, because a former leader omits its uncommitted entries from a floor |
+| `unreachable_floor` | That the rebooted server serves, because a former leader omits its uncommitted entries from a floor. The rest of the schedule then runs, without its trigger |
 | Random faults | 409 for a change of a live job's `type`, and for a restart that awaits a promotion; a version for a revert that cancels a restart, or for a scaling to the present count; no `task.stopping` in the entry that places the successor; a system task's update on a draining worker; a restart in place after 5 s |
 | | A `max_lease` of 20 s, so that the wait after replacements of voters ends before the final reads |
 
@@ -72,6 +89,7 @@ The machine had 32 cores and a load of 100 to 800.
 | The 47 schedules, unchanged | `ccec5f2d` | 41 pass. Three are the first relaxations above, `sole_voter_rollback` is a documented limit, and two met the starvation below |
 | Random faults for 200 s: 43,237 requests, 60 faults | `ccec5f2d` | 69 reports, and none with the relaxations |
 | The same for 240 s, with more tasks and snapshots: 39,961 requests, 90 faults | `00156faf` | 15 tasks of two restarted workers were not replaced within 67 s. Only three of six former voters remained: the known N1000. With `max_lease: 50s`, the same replacements delayed a task until 52.5 s after the first |
+| The same twice, with that relaxation: 80,467 requests, 179 faults | `00156faf` | No violation |
 | The new schedules, 23 runs | `ccec5f2d`, `6b6d92c2`, `00156faf` | No violation outside the starvation. The checker first lacked four rules: a purge's version, a scaling to the present count, canaries in a release's limit, and a `parallelism` that was lowered later in the same entry |
 | Four of them with every round partitioned: 188,466 partitioned steps | `6b6d92c2` | No violation, and no failed join |
 
