@@ -14,7 +14,7 @@ has the current ones.
 | Workers | [The supervisor](supervisor.md), [task isolation](task-isolation.md), [containers](containers.md), [registry outages](registry-outages.md), [the identity of a volume](volume-identity.md), [commands in tasks](task-exec.md), [text from a task](task-text.md), [what namespaces share on a worker](sharing-a-worker.md), [the manifest of artifacts](artifact-manifest.md), [configuring public images](container-configuration.md), [a terminal for task exec](exec-terminal.md), [what a task uses](task-usage.md) |
 | Teams and operators | [Namespaces and quotas](namespaces.md), [the audit log](audit-log.md), [secrets and templates](secrets-and-templates.md), [the memory of rendered inputs](rendered-inputs.md), [listed addresses](listed-addresses.md), [the CLI](cli.md), [the web UI](web-ui-staleness-and-history.md), [operating a cluster under load](operations-under-load.md), [operating on workers by selector](fleet-selectors.md), [one ingress for all teams](ingress.md), [rotating the CA and the secrets key](key-rotation.md), [importing Nomad's job files](nomad-import.md), [single sign-on, and narrower permissions](single-sign-on.md), [task identity](task-identity.md), [a task's variables in templates](variables-in-templates.md) |
 | Speed | [Baseline](baseline.md), [runs of earlier code](earlier-runs.md), [version 0.3.0 on one machine](one-machine-runs.md), [Nomad and Kubernetes](peers.md), [roofline](roofline.md), [the hops of a start](hops.md), [batching](batching.md), [the leader's capacity](leader-capacity.md), [early plans](early-plans.md), [cold code](cold-code.md), [garbage collector](garbage-collector.md), [server start](server-start.md), [loading a snapshot](snapshot-load.md), [catch-up](catch-up.md), [the phases of a restart](restart-phases.md), [overload](overload.md), [scaling](scaling.md), [where the time goes](where-the-time-goes.md), [the cost of I/O for a change](cost-of-io.md), [partitioned rounds on separate machines](partitioned-rounds-on-separate-machines.md), [partitioned rounds on the leader](partitioned-rounds.md), [what the workers cost a server](cost-of-workers.md), [the size of the heap, and long collections](heap-size.md), [merging a backlog](merged-replay.md), [where a real start spends its time](real-start-time.md), [the CPU time of a change](cpu-for-a-change.md), [large fleets on separate machines](large-fleets-on-separate-machines.md), [the entry interval, and 0.4.0 on separate machines](entry-interval-and-release-runs.md), [0.4.0 on one machine](release-runs-0.4.0.md) |
-| Verification | [Simulator](simulator.md), [benchmark harness](benchmark-harness.md), [benchmark conditions](benchmark-conditions.md), [the benchmark's maximum](benchmark-maximum.md), [workload search](workload-search.md), [independent check](independent-check.md), [real machines](real-machines.md), [the independent check of 0.4.0](independent-check-0.4.0.md), [the fault fixes at full size](fault-fixes-at-full-size.md), [what the replayer and the simulated workers cost](benchmark-overhead.md), [scenarios for a lost site and for faulty disks](fault-scenarios.md), [a harness for the leader's loop](leader-loop-harness.md), [parallel rounds under faults](parallel-rounds-under-faults.md), [a check of mapped snapshots and deferred leases](storage-and-lease-check.md), [the installation of 0.4.0](release-install-0.4.0.md), [0.4.0's promises](release-promises-0.4.0.md), [0.4.0's upgrade](release-upgrade-0.4.0.md), [0.4.0's scripts and safeguards](release-scripts-0.4.0.md) |
+| Verification | [Simulator](simulator.md), [benchmark harness](benchmark-harness.md), [benchmark conditions](benchmark-conditions.md), [the benchmark's maximum](benchmark-maximum.md), [workload search](workload-search.md), [independent check](independent-check.md), [real machines](real-machines.md), [the independent check of 0.4.0](independent-check-0.4.0.md), [the fault fixes at full size](fault-fixes-at-full-size.md), [what the replayer and the simulated workers cost](benchmark-overhead.md), [scenarios for a lost site and for faulty disks](fault-scenarios.md), [a harness for the leader's loop](leader-loop-harness.md), [parallel rounds under faults](parallel-rounds-under-faults.md), [a check of mapped snapshots and deferred leases](storage-and-lease-check.md), [the installation of 0.4.0](release-install-0.4.0.md), [0.4.0's promises](release-promises-0.4.0.md), [0.4.0's upgrade](release-upgrade-0.4.0.md), [0.4.0's scripts and safeguards](release-scripts-0.4.0.md), [0.4.0's seeds](release-seeds-0.4.0.md) |
 
 ## Bugs
 
