@@ -6,7 +6,7 @@ Unless the text says otherwise, a run had no violation, no task that never start
 
 ## What the runs found
 
-- **[N1401](bug-N1401-signature-of-a-dropped-revision.md): the wave with identities crashed the servers**, in both runs (`6af390ea` and `6395dd37`), within 9 s of the wave's start. The host withheld about 1,170 CPU-seconds of each, and the setup took about 100 s.
+- **[N1401](bug-N1401-signature-of-a-dropped-revision.md): the wave with identities crashed the servers**, in both runs (`6af390ea` and `6395dd37`), within 9 s of the wave's start. The host withheld about 1,170 CPU-seconds of each, and the setup took about 100 s. With the fix, one run finished without a violation, but far from its targets; its setup took 81 s, and the busiest threads were the servers' input threads, at 45 to 48%.
 - **[N1400](bug-N1400-extra-task-kept-by-a-scale-down.md): `chaos` had two extra tasks with `max_surge: 1`**, in both runs. The second run's records showed the cause. The first was not traced, and the fixed code did not run `chaos` at full size.
 - **No gain in the maximum of a leader's kill with mixed jobs**: 373 to 510 against 398 to 473. The p99 and the restart are better, and the CPU time is equal.
 - **`quorum-loss` needs 30.8 s** until all tasks run again, against a target of 8. It was not analysed.
@@ -39,7 +39,7 @@ Each run of `leader-kill` had one election; the baseline does not report them.
 | | `e9e912f` | 4.3, 298, 1,170 | 3.5, 279, 1,176 | 2,000 | 1.62 | 412, 2,383 | 13,352 | 1 |
 | | `1a0e1a4b` | 5.8, 32, 291 | 5.6, 32, 224 | 2,000 | 1.56 | 391, 3,097 | 3,855 | 11 |
 
-In the new version's six failovers, detection took 42 to 59, the election 25 to 44, the first decision 54 to 90 and the backlog 18 to 99. At saturation its busiest thread, the leader's, ran for 50% of the time.
+In the new version's six failovers, detection took 42 to 59, the election 25 to 44, the first decision 54 to 90 and the backlog 18 to 99. At saturation its busiest thread, a replica thread, ran for 50% of the time.
 
 ## Each scenario once
 
@@ -66,6 +66,7 @@ All with seed 1. "Start" leaves out the `worker_faulted` tasks, which the next t
 | `wave` | `6395dd37` | 25, 136, 532 | 25, 136, 354 | 1,999 | 1.43 | 349, 3,051 | 0 | 0 | 1,098 |
 | `fleet-start` | | 12,295, 19,151, 19,253 | 11,783, 19,105, 19,191 | 2,084 | 0.94 | 279, 3,000 | 0 | 0 | 456 |
 | `large-job` | | 18, 773, 948 | 18, 148, 225 | 1,999 | 1.42 | 307, 2,953 | 0 | 0 | 498 |
+| `mixed-wave --jobs identity --duration 30` | `48a5f8e8` | 293, 3,048, 7,140 | 99, 560, 1,131 | 1,998 | 3.12 | 549, 6,555 | 0 | 0 | 201 |
 
 | Scenario | `worker_faulted`, and their start latency | Tasks that leases ended | Lost tasks ran again after | Earlier changes | Later changes | Changes that waited for a lease |
 |---|---|---|---|---|---|---|
@@ -80,8 +81,26 @@ All with seed 1. "Start" leaves out the `worker_faulted` tasks, which the next t
 - Under `all`, `large-jobs` had 20,021 placements a second, rendered files were up to 2,740 old, and the flood wrote 326 jobs and 4 secrets a second. Drains did not finish there or in `chaos`.
 - The slowest change beside the gangs was acknowledged only after 8.7 s, while the probe's maximum was 649. It was not traced.
 
+## Nomad and Kubernetes
+
+The rigs and the method are those of [the first comparison](peers.md), with smaller first loads to fit the time. Nomad 1.11.3, Kubernetes 1.34.3 with etcd 3.4.16, and `48a5f8e8` ran once each, in turn on vCPUs 0 to 15 of one machine, with about 1 s of steal.
+Each later step took 20 s, and the leader was killed 5 s into the last. Tiller's first load was its setup phase, timed by `--records` from the first request to the last start.
+
+| | Nomad | Tiller, with a JWT for each task | Kubernetes | Tiller, without JWTs |
+|---|---|---|---|---|
+| First load | 3,090 jobs with 19,288 tasks, stopped after 60 s | 10,000 such jobs with 63,868 tasks | 60,000 pods | 60,000 jobs of one task |
+| Its placements/s | 276 | 5,565 | 1,892 | 6,357 |
+| Without a fault | 65, 120, 142 at 100/s | 7.6, 11.2, 21.6 | 12, 77, 135 at 946/s | 3.7, 8.4, 25.6 |
+| The leader killed | 68, 3,748, 4,339 | 7.2, 19.3, 155 | 14, 7,229, 8,789 | 3.7, 33, 218 |
+| CPU in those two steps | 44 and 42 | 27 | 11.8 and 10.9 | 6.6 |
+| RSS, MiB | 1,238 in the largest server | 1,329 | 15,249 in all | 3,140 in the largest server |
+
+Kubernetes also ran at 473/s (9.6, 37, 71) and 1,892/s (105, 541, 591), so it had 126,220 pods at the kill, against Tiller's 83,650 tasks. Nomad had a third of Tiller's state.
+Tiller's first loads took about 10 s on cold code, and are not comparable with the first comparison's 28,279 and 12,325 a second, which had 250,000 tasks and no JWTs.
+
 ## What did not run at full size
 
 - **`soak`.** It was started on a machine with other work, whose load average was 190 to 800. It got a seventh of its responses, exhausted that machine's memory with 58 GiB, and was stopped after 22 minutes without a result.
-- **Only at `--scale 0.03`**, on that machine and at `6395dd37`, each without a violation: `wave-on-network`, `slow-network`, `slow-follower`, `two-server-loss`, `follower-restart`, `follower-lag`, `follower-pause`, `follower-wipe`, `leader-pause`, `leader-isolate`, `leader-stall`, `rolling-restart`, `false-reports`, `long-lease`.
+- **Only at `--scale 0.03`**, on that machine and at `6395dd37`, each without a violation: `wave-on-network`, `slow-network`, `slow-follower`, `two-server-loss`, `follower-restart`, `follower-lag`, `follower-pause`, `follower-wipe`, `leader-pause`, `leader-isolate`, `leader-stall`, `rolling-restart`, `false-reports`, `long-lease`, `large-specs`, `mixed-wave --with devices`.
+- **`reconnect-storm` at that scale stopped 6,290 healthy tasks.** The machine's load average was above 100, and starts waited up to 32 s. Its logs were not kept, so the overload is a guess, not a traced cause.
 - **Not at all:** `throughput`, `idle`, `large-fleet` on one machine, single conditions other than those above, and any other scenario that this entry does not name.
