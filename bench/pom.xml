@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.tiller</groupId>
     <artifactId>tiller</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tiller-bench</artifactId>
 

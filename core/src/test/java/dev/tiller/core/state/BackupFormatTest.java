@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BackupFormatTest {
   /** N17: an earlier release must refuse to restore a backup whose records it does not know. */
   @ParameterizedTest
-  @CsvSource({"3, 4", "4, 5"})
+  @CsvSource({"3, 4", "4, 5", "5, 7"})
   void backupHasTheFormatOfItsFeatureLevel(int featureLevel, int formatVersion) throws IOException {
     Transaction transaction =
         Transaction.newBuilder()

@@ -34,6 +34,9 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** Repeats the layout of version 5, in rounds. Each but the last has only changes. */
   static final int ROUNDS_VERSION = 6;
 
+  /** Has the layout of version 5, for a state of feature level 5, which 0.4.0 must not restore. */
+  static final int LEVEL_5_VERSION = 7;
+
   static final int BUFFER_BYTES = 64 * 1024;
 
   /**
@@ -49,12 +52,18 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   public void writeTo(OutputStream stream, ListMapper mapper) throws IOException {
     var output = new MessageWriter(stream);
     output.writeMagic();
-    output.writeMessage(
-        createHeader(FeatureLevels.hasLevel4(state) ? LEVEL_4_VERSION : LEVEL_3_VERSION));
+    output.writeMessage(createHeader(getBackupVersion()));
     var changes = new ChangeWriter(SnapshotCheckpoint.NONE, state, output, mapper);
     var _ = changes.writeContents();
     long digest = writeOtherRecords(output);
     finishSnapshot(output, digest + changes.writeJobsAndKeys().getDigest());
+  }
+
+  private int getBackupVersion() {
+    if (FeatureLevels.hasLevel5(state)) {
+      return LEVEL_5_VERSION;
+    }
+    return FeatureLevels.hasLevel4(state) ? LEVEL_4_VERSION : LEVEL_3_VERSION;
   }
 
   /** Writes what follows the rounds of {@code checkpoint}, and throws like writeTo. */

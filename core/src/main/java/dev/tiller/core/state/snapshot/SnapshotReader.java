@@ -134,10 +134,10 @@ public final class SnapshotReader {
   private void readHeader(StoredMessage message) throws IOException {
     header = new StoredMessage.Reader().parseMessage(message, SnapshotHeader.parser());
     int version = header.getFormatVersion();
-    if (version < 1 || version > Snapshot.ROUNDS_VERSION) {
+    if (version < 1 || version > Snapshot.LEVEL_5_VERSION) {
       throw new IOException(
           "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
-              .formatted(version, Snapshot.ROUNDS_VERSION));
+              .formatted(version, Snapshot.LEVEL_5_VERSION));
     }
     section = section == Section.HEADER && version > 1 ? Section.CONTENTS : Section.RECORDS;
   }
