@@ -124,6 +124,27 @@ class VolumeLifecycleTest {
     assertThat(getVolumeDirectory()).isEqualTo(volume);
   }
 
+  /** N1692. The worker does not trust the new CA, and never completes a handshake. */
+  @Test
+  void holdOfARestoreIsNotReleasedBesideAWorkerOfTheOldCluster() throws Exception {
+    cli.runSuccessfully("cluster", "backup", directory.resolve("backup"));
+    runJob("name: db");
+    Path volume = getVolumeDirectory();
+    client.close();
+    processes.killProcess("init");
+    new ClusterFiles(clusterDirectory).deleteMarks();
+
+    startServer("restore", "--backup=" + directory.resolve("backup"));
+    waitUntil(() -> cli.runSuccessfully("cluster", "repairs").contains("worker:w1"));
+    assertThat(cli.runCommand("cluster", "release-hold").stderr()).contains("worker=w1");
+
+    stopWorker();
+    startWorker();
+    cli.runSuccessfully("cluster", "release-hold");
+    runJob("name: db");
+    waitForRows(volume, 2);
+  }
+
   @Test
   void volumeOfADeletedNamespaceIsUnclaimedUntilAnAdminAdoptsIt() throws Exception {
     cli.runSuccessfully("namespace", "put", "team");

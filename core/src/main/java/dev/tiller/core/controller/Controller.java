@@ -58,6 +58,7 @@ import dev.tiller.core.placement.search.PlannerPool;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.collections.ListMapper;
 import java.util.List;
 import java.util.Set;
@@ -333,7 +334,8 @@ public final class Controller {
 
   private CommandResult removeWorker(RemoveWorker command) {
     // One command declares one machine off: the member, if the name has one.
-    boolean isMember = proposed.getState().findWorker(command.getName()) != null;
+    WorkerState worker = proposed.getState().findWorker(command.getName());
+    boolean isMember = worker != null && !worker.isUnenrolled();
     CommandResult result = leaseMonitor.removeWorker(command);
     if (!isMember && command.getForce() && UnknownWorkers.declareOff(proposed, command.getName())) {
       result = Results.APPLIED;

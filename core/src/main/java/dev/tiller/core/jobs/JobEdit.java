@@ -28,6 +28,7 @@ import dev.tiller.core.placement.PlacementRequests;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
@@ -307,7 +308,7 @@ public final class JobEdit {
     lastTaskId++;
     if (createsVolume) {
       // Another cluster may have left a volume with this id on the worker.
-      while (Volumes.isListed(worker.worker(), lastTaskId)
+      while (PendingDeletions.isDeletedOrUnclaimed(proposed.getState(), worker.worker(), lastTaskId)
           || proposed.getState().getClusterInfo().getReservedVolumeIdsList().contains(lastTaskId)) {
         task.setId(++lastTaskId);
       }

@@ -75,6 +75,7 @@ public final class Epochs {
     ClusterInfo.Builder info =
         ForgottenVolumes.addIds(
                 state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, sequence)
+            .clearDeferredDeletions()
             .setEpochSequence(sequence)
             .setGeneration(sequence)
             .setHoldSequence(sequence)
@@ -105,7 +106,7 @@ public final class Epochs {
           CommandResult.Code.CONFLICT,
           "worker=%s has connected but is not a member, so it may run tasks that the cluster does not know;"
               + " restart it with a join token, or power its machine off and run `tiller worker remove --force` for it."
-              + " If a worker is listed with that name, first stop its agent, and run `tiller worker revoke`"
+              + " If another machine has enrolled with that name, first stop its agent, and run `tiller worker revoke`"
               + " before the restart, or `tiller worker remove` before the forced removal",
           unknownNames.getLast());
     }
@@ -116,6 +117,16 @@ public final class Epochs {
             CommandResult.Code.CONFLICT,
             "worker=%s is listed as ready, but has not reconnected since the recovery; check it again"
                 + " in a few seconds",
+            worker.info().getName());
+      }
+      long enrolmentSequence = worker.worker().getKeyReplacement().getSequence();
+      if (worker.worker().hasKeyReplacement()
+          && state.getRenewalSequence(worker.id()) <= enrolmentSequence) {
+        return Results.createError(
+            CommandResult.Code.CONFLICT,
+            "worker=%s has enrolled, but has not connected, so it may still be stopping its earlier"
+                + " tasks; wait until it is ready, or power its machine off and run `tiller worker"
+                + " remove --force` for it",
             worker.info().getName());
       }
     }

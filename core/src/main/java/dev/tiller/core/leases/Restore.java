@@ -61,7 +61,9 @@ public final class Restore {
           worker.worker().toBuilder()
               .setStatus(Worker.Status.DOWN)
               .clearIncarnation()
-              .clearRetiredIncarnations();
+              .clearRetiredIncarnations()
+              .clearKeyReplacement()
+              .clearDeletedVolumeIds();
       transaction.addPutWorkers(worker.isRevoked() ? record : record.clearKeyHash());
     }
     for (JobState job : state.getJobs()) {

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that have connected during a hold with a key that no record has. One that enrolled in
- * the entries that a forced recovery has lost keeps its tasks until their leases end, even if its
- * agent stops. So it counts until its machine renews as a member, or an operator declares it off.
- * Several machines can have had one name, so a machine is identified by its key and incarnation.
+ * the entries that a forced recovery has lost, or in the cluster before a restore, keeps its tasks
+ * until their leases end, even if its agent stops. So it counts until its machine renews as a
+ * member, or an operator declares it off. Several machines can have had one name, so a machine is
+ * identified by its key and incarnation.
  */
 public final class UnknownWorkers {
   /** Further ones are reported once some of these are resolved. */
@@ -27,7 +28,7 @@ public final class UnknownWorkers {
   private static final int MAX_SHOWN_HASH_BYTES = 8;
   private static final String SUBJECT_PREFIX = "worker:";
   private static final String UNKNOWN_DETAIL =
-      "the worker is not a member, and may run tasks that `cluster recover` has forgotten";
+      "the worker is not a member, and may run tasks that a restore or recovery has forgotten";
   private static final String OFF_DETAIL =
       "an operator has declared the unknown worker's machine off";
   private static final Pattern DETAIL_PATTERN =
@@ -49,7 +50,12 @@ public final class UnknownWorkers {
 
   private UnknownWorkers() {}
 
-  /** Returns the incident to record for a refused connection of {@code workerName}, if any. */
+  /**
+   * Returns the incident to record for a refused connection or an announcement of {@code
+   * workerName}, if any.
+   *
+   * @param incarnation 0 if it is unknown
+   */
   public static @Nullable Incident createIncident(
       ClusterState state,
       String workerName,
@@ -115,9 +121,9 @@ public final class UnknownWorkers {
   }
 
   /**
-   * Returns whether the reported incarnation has renewed in this epoch, or the key that replaced
-   * the reported one has. Only the latter identifies a machine that has a new supervisor, and only
-   * the former one that has kept its key.
+   * Returns whether the reported incarnation has renewed in this epoch, or the key that the
+   * reported machine has enrolled during the hold has. Only the latter identifies a machine that
+   * has a new supervisor.
    */
   private static boolean hasRejoined(ClusterState state, Report report) {
     WorkerState worker = state.findWorker(report.workerName());

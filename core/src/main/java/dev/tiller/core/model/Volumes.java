@@ -51,10 +51,4 @@ public final class Volumes {
     return "worker=%s has two directories with id=%d; rename the unclaimed one to an unused id first"
         .formatted(workerName, volumeId);
   }
-
-  /** Returns whether the worker's record has the id as that of an unclaimed or deleted volume. */
-  public static boolean isListed(Worker worker, long volumeId) {
-    return findUnclaimed(worker, volumeId) != null
-        || worker.getDeletedVolumeIdsList().contains(volumeId);
-  }
 }

@@ -328,6 +328,11 @@ public final class WorkerState {
     return unresponsive;
   }
 
+  /** Returns whether the record is from a backup, and no machine has enrolled under its name. */
+  public boolean isUnenrolled() {
+    return incarnation() == 0 && worker().getKeyHash().isEmpty();
+  }
+
   public boolean isDeclaredOff() {
     return declaredOff;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.core.controller.commands.CommandConditions;
+import dev.tiller.core.leases.Restore;
 import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -20,6 +21,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,6 +254,62 @@ class EpochTest {
 
     fixture.decideCommand(removal);
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  private ControllerFixture restoreBackup() {
+    var backup = new Snapshot(fixture.getState(), 1);
+    return new ControllerFixture(
+        Restore.prepareSnapshot(backup, ControllerFixture.MEMBERS, List.of(), 60_000, 1).state());
+  }
+
+  private static void enrolWithSameKey(ControllerFixture cluster, String workerName) {
+    cluster.decideCommand(
+        Command.newBuilder()
+            .setEnrolWorker(EnrolWorker.newBuilder().setName(workerName).setKeyHash(KEY_HASH)));
+  }
+
+  private static void announceWorker(ControllerFixture cluster, String workerName) {
+    cluster.decideCommand(
+        Command.newBuilder()
+            .setRecordIncident(
+                UnknownWorkers.createIncident(cluster.getState(), workerName, KEY_HASH, 0, 0)));
+  }
+
+  /** N1693. An agent enrols, and connects only once the old cluster's tasks have exited. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "absent-from-backup"})
+  void holdIsNotReleasedBetweenTheEnrolmentOfAWorkerAndItsRenewal(String workerName) {
+    ControllerFixture restored = restoreBackup();
+    enrolWithSameKey(restored, workerName);
+    assertThat(releaseHold(restored).getMessage()).contains("worker=" + workerName);
+
+    restored.registerWorker(workerName, 1000, 7);
+    assertThat(releaseHold(restored).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N1692. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "absent-from-backup"})
+  void announcedWorkerRejoinsWithItsKeyAndANewSupervisor(String workerName) {
+    ControllerFixture restored = restoreBackup();
+    announceWorker(restored, workerName);
+    assertThat(releaseHold(restored).getMessage()).contains("worker=" + workerName);
+
+    enrolWithSameKey(restored, workerName);
+    restored.registerWorker(workerName, 1000, 7);
+    assertThat(releaseHold(restored).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N1692. A restored record has no key, so it stands for no second machine. */
+  @Test
+  void oneForcedRemovalDeclaresAnAnnouncedWorkerOfTheBackupOff() {
+    ControllerFixture restored = restoreBackup();
+    announceWorker(restored, "a");
+    Command.Builder removal = Command.newBuilder();
+    removal.getRemoveWorkerBuilder().setName("a").setForce(true);
+    restored.decideCommand(removal);
+
+    assertThat(releaseHold(restored).getCode()).isEqualTo(CommandResult.Code.APPLIED);
   }
 
   /** N325. */

@@ -4,6 +4,7 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.jobs.rollout.CrashLoops;
+import dev.tiller.core.leases.Restore;
 import dev.tiller.core.model.AdoptVolume;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
@@ -29,13 +30,16 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.SlotVolumes;
+import dev.tiller.core.state.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -291,6 +295,53 @@ class VolumeIdentityTest {
     reportAbsentVolumes(List.of(manifest.getId()));
     reportVolumes("w0", manifest);
     assertThat(getWorker("w0").getUnclaimedVolumesList()).containsExactly(manifest);
+  }
+
+  /** N1696. The lost entries may have carried out the deletion, and moved the volume back. */
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void pendingDeletionOfAnEarlierEpochLeavesTheDirectoryUnclaimed(
+      boolean isRestore, boolean isWorkerRemoved) {
+    fleet.runJob(spec);
+    VolumeManifest manifest = getManifest(0);
+    fleet.runJob(spec.setCount(0));
+    assertThat(deleteVolume(DeleteVolume.newBuilder())).isEqualTo(Code.APPLIED);
+    if (isWorkerRemoved) {
+      removeWorker("w0");
+    }
+    ControllerFixture recovered = fixture;
+    if (isRestore) {
+      var backup = new Snapshot(fixture.getState(), 1);
+      recovered =
+          new ControllerFixture(
+              Restore.prepareSnapshot(backup, ControllerFixture.MEMBERS, List.of(), 1, 1).state());
+    } else {
+      forceRecovery();
+    }
+
+    recovered.registerWorker("w0", 1000, 1);
+    assertThat(listPendingDeletions(recovered)).isEmpty();
+    VolumeReport.Builder report = VolumeReport.newBuilder().setWorkerName("w0").setIncarnation(1);
+    report.addHeldVolumesBuilder().setManifest(manifest);
+    recovered.decideBatch(WorkerBatch.newBuilder().addVolumeReports(report));
+
+    assertThat(listPendingDeletions(recovered)).isEmpty();
+    assertThat(recovered.getState().findWorker("w0").worker().getUnclaimedVolumesList())
+        .containsExactly(manifest);
+
+    Command.Builder deletion = Command.newBuilder();
+    deletion
+        .getDeleteVolumeBuilder()
+        .setJobName("db")
+        .setWorkerName("w0")
+        .setVolumeId(manifest.getId());
+    recovered.decideCommand(deletion);
+    assertThat(listPendingDeletions(recovered)).containsExactly(manifest.getId());
+  }
+
+  private static List<Long> listPendingDeletions(ControllerFixture cluster) {
+    return PendingDeletions.listIds(
+        cluster.getState(), cluster.getState().findWorker("w0").worker());
   }
 
   /** L20. */

@@ -88,6 +88,17 @@ public final class CertificateClient {
         issued.trustedCas);
   }
 
+  /** Sends the worker's name and public key, which are no secret, to a server of any CA. */
+  void announceWorker(InetSocketAddress server, String workerName, PublicKey key)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    CertificateRequest.Builder request = CertificateRequest.newBuilder();
+    request
+        .getAnnouncementBuilder()
+        .setWorkerName(workerName)
+        .setPublicKey(ByteString.copyFrom(key.getEncoded()));
+    var _ = sendRequest(server, new TlsContext(PinnedTrustManager.forAnyCa()), request.build());
+  }
+
   private record Issued(X509Certificate certificate, List<X509Certificate> trustedCas) {}
 
   private Issued requestCertificate(

@@ -22,13 +22,21 @@ final class PinnedTrustManager implements X509TrustManager {
   private volatile @Nullable X509Certificate caCertificate;
 
   PinnedTrustManager(JoinToken token) {
-    this.isPinnedCa = token::matchesCa;
-    this.issueTime = Instant.MAX;
+    this(token::matchesCa, Instant.MAX);
   }
 
   PinnedTrustManager(Credentials credentials) {
-    this.isPinnedCa = credentials.trustedCas()::contains;
-    this.issueTime = credentials.getIssueTime();
+    this(credentials.trustedCas()::contains, credentials.getIssueTime());
+  }
+
+  private PinnedTrustManager(Predicate<X509Certificate> isPinnedCa, Instant issueTime) {
+    this.isPinnedCa = isPinnedCa;
+    this.issueTime = issueTime;
+  }
+
+  /** Authenticates nobody. Only for a request that has no secret, and whose response is ignored. */
+  static PinnedTrustManager forAnyCa() {
+    return new PinnedTrustManager(_ -> true, Instant.MIN);
   }
 
   /** Returns the CA certificate of the latest successful handshake. */

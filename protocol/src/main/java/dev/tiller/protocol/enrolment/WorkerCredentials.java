@@ -10,6 +10,7 @@ import dev.tiller.protocol.tls.Keys;
 import dev.tiller.protocol.tls.Pem;
 import dev.tiller.protocol.tls.TlsContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -18,9 +19,13 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +53,11 @@ public final class WorkerCredentials implements RenewableCredentials, AutoClosea
   private final Thread renewalThread;
   private final BlockingQueue<Runnable> renewalListeners =
       new LinkedBlockingQueue<>(MAX_LISTENER_COUNT);
-  private Credentials credentials;
+
+  /** Those to which an announcement is being sent. */
+  private final Set<InetSocketAddress> announcedServers = ConcurrentHashMap.newKeySet();
+
+  private volatile Credentials credentials;
   private volatile String storedTrust;
 
   private WorkerCredentials(
@@ -128,6 +137,22 @@ public final class WorkerCredentials implements RenewableCredentials, AutoClosea
   @Override
   public void requestRenewal(Runnable listener) {
     var _ = renewalListeners.offer(listener);
+  }
+
+  @Override
+  public void announceWorker(InetSocketAddress server) {
+    if (!announcedServers.add(server)) {
+      return;
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        client.announceWorker(server, workerName, credentials.certificate().getPublicKey());
+      } catch (ExecutionException | InterruptedException | TimeoutException e) {
+        logger.debug("cannot announce this worker to {}: {}", server, e.toString());
+      } finally {
+        announcedServers.remove(server);
+      }
+    });
   }
 
   /** A join token from before a rotation is still of this cluster, although it enrols nobody. */

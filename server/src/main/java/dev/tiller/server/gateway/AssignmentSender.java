@@ -11,6 +11,7 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -282,8 +283,8 @@ final class AssignmentSender {
     } else {
       assignment.setBaseVersion(sentVersion);
     }
-    List<Long> deletedVolumeIds = worker.worker().getDeletedVolumeIdsList();
-    if (base == null || !base.worker().getDeletedVolumeIdsList().equals(deletedVolumeIds)) {
+    List<Long> deletedVolumeIds = PendingDeletions.listIds(state, worker.worker());
+    if (base == null || !PendingDeletions.listIds(state, base.worker()).equals(deletedVolumeIds)) {
       assignment.addAllDeletedVolumeIds(deletedVolumeIds);
     }
     List<TaskLaunch> launches = new ArrayList<>();

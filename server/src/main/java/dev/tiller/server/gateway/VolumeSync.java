@@ -16,6 +16,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.DeferredDeletions;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -106,7 +107,7 @@ public final class VolumeSync {
     VolumeManifests.Builder corrections = VolumeManifests.newBuilder();
     for (HeldVolume held : volumes) {
       VolumeManifest manifest = held.getManifest();
-      if (Volumes.isListed(worker.worker(), manifest.getId())) {
+      if (PendingDeletions.isDeletedOrUnclaimed(state, worker.worker(), manifest.getId())) {
         if (manifest.getReleaseSequence() == 0 && slotVolumes.findSlot(manifest) == null) {
           corrections.addManifests(
               manifest.toBuilder().setReleaseSequence(Math.max(1, state.getSequence())));
@@ -150,7 +151,7 @@ public final class VolumeSync {
   private void addAbsentIds(ClusterState state, Worker worker, VolumeReport.Builder report) {
     Stream.concat(
             Stream.concat(
-                    worker.getDeletedVolumeIdsList().stream(),
+                    PendingDeletions.listIds(state, worker).stream(),
                     DeferredDeletions.listIds(state.getClusterInfo(), workerName).stream())
                 .filter(id -> !jobNamesById.containsKey(id)),
             worker.getUnclaimedVolumesList().stream()

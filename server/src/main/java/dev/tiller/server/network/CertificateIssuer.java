@@ -15,6 +15,7 @@ import dev.tiller.protocol.tls.Pem;
 import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.ConnectionHandler;
+import dev.tiller.protocol.wire.Announcement;
 import dev.tiller.protocol.wire.CertificateRequest;
 import dev.tiller.protocol.wire.CertificateResponse;
 import dev.tiller.protocol.wire.Enrolment;
@@ -92,6 +93,10 @@ final class CertificateIssuer {
 
   private CertificateResponse answerRequest(CertificateRequest request) {
     try {
+      if (request.hasAnnouncement()) {
+        recordAnnouncement(request.getAnnouncement());
+        return CertificateResponse.getDefaultInstance();
+      }
       // A linearizable read makes a new token valid, and a revoked one invalid, everywhere at once.
       ClusterState state = node.readState().join();
       Authorities authorities = getAuthorities.get();
@@ -107,7 +112,7 @@ final class CertificateIssuer {
                     state,
                     authority,
                     Pem.parseCertificate(request.getCurrentCertificate().toByteArray()));
-            case KIND_NOT_SET ->
+            case ANNOUNCEMENT, KIND_NOT_SET ->
                 createRefusal("the request has neither an enrolment nor a certificate");
           };
       return response.toBuilder()
@@ -120,6 +125,16 @@ final class CertificateIssuer {
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       return createRefusal("invalid request: " + e.getMessage());
     }
+  }
+
+  private void recordAnnouncement(Announcement announcement) throws GeneralSecurityException {
+    var _ =
+        UnknownWorkerReports.submitReport(
+                node,
+                new Identity.Worker(announcement.getWorkerName()).name(),
+                Keys.hashKey(Keys.parsePublicKey(announcement.getPublicKey().toByteArray())),
+                /* incarnation= */ 0)
+            .join();
   }
 
   private CertificateResponse enrolWorker(

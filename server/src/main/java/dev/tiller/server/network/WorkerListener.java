@@ -1,9 +1,6 @@
 package dev.tiller.server.network;
 
 import com.google.common.base.Ascii;
-import dev.tiller.core.leases.UnknownWorkers;
-import dev.tiller.core.model.Command;
-import dev.tiller.core.model.Incident;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
@@ -219,21 +216,9 @@ record WorkerListener(
         Refusal refusal =
             Refusal.newBuilder().setReason(authorization.describeRevocation()).build();
         sendToWorker(GatewayMessage.newBuilder().setRefusal(refusal).build());
-        Incident incident =
-            UnknownWorkers.createIncident(
-                node.getLocalState(),
-                getWorkerName(),
-                authorization.keyHash(),
-                incarnation,
-                node.readWallMillis());
-        if (incident != null) {
-          var _ =
-              node.submitCommand(
-                  Command.newBuilder()
-                      .setRecordIncident(
-                          incident.toBuilder().setServerId(node.getStatus().serverId()))
-                      .build());
-        }
+        var _ =
+            UnknownWorkerReports.submitReport(
+                node, getWorkerName(), authorization.keyHash(), incarnation);
       }
       connection.close();
     }

@@ -10,7 +10,9 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.agent.GatewayConnector;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,10 @@ public final class TlsConnector implements GatewayConnector {
       var _ =
           attempt.whenComplete((_, error) -> {
             if (error != null) {
+              if (Throwables.getRootCause(error) instanceof CertificateException) {
+                credentials.announceWorker(
+                    InetSocketAddress.createUnresolved(address.host(), address.port()));
+              }
               onClosed(error);
             }
           });

@@ -14,6 +14,7 @@ import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -93,7 +94,8 @@ public final class VolumeCommands {
   /** Keeps the deletions that {@code worker} has not confirmed, before its record is deleted. */
   public static void deferDeletions(ProposedState proposed, JobQueue queue, WorkerState worker) {
     var edit = new VolumeEdit(proposed, queue);
-    edit.deferDeletions(worker.info().getName(), worker.worker().getDeletedVolumeIdsList());
+    edit.deferDeletions(
+        worker.info().getName(), PendingDeletions.listIds(proposed.getState(), worker.worker()));
     edit.commitWorkers();
   }
 

@@ -11,8 +11,10 @@ import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.DeferredDeletions;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
 import java.util.LinkedHashMap;
@@ -141,6 +143,10 @@ final class VolumeEdit {
           worker
               .clearDeletedVolumeIds()
               .addAllDeletedVolumeIds(ids.subList(excessCount, ids.size()));
+          if (FeatureLevels.hasLevel5(proposed.getState())) {
+            worker.setDeletionEpochSequence(
+                proposed.getState().getClusterInfo().getEpochSequence());
+          }
         });
     ClusterInfo info = proposed.getState().getClusterInfo();
     if (ForgottenVolumes.containsId(info, volumeId)) {
@@ -167,7 +173,7 @@ final class VolumeEdit {
                 DeferredDeletions.listIds(proposed.getState().getClusterInfo(), workerName)));
   }
 
-  /** Removes the volume from the worker's unclaimed and deleted ones. */
+  /** Removes the volume from the worker's unclaimed and deleted ones, and drops void deletions. */
   void forgetDirectory(String workerName, long volumeId) {
     getDeferredIds(workerName).remove(volumeId);
     removeUnclaimed(workerName, volumeId);
@@ -175,7 +181,9 @@ final class VolumeEdit {
         workerName,
         worker -> {
           List<Long> ids =
-              worker.getDeletedVolumeIdsList().stream().filter(id -> id != volumeId).toList();
+              PendingDeletions.listIds(proposed.getState(), worker).stream()
+                  .filter(id -> id != volumeId)
+                  .toList();
           worker.clearDeletedVolumeIds().addAllDeletedVolumeIds(ids);
         });
   }

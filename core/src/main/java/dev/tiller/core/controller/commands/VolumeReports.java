@@ -12,6 +12,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
@@ -55,7 +56,7 @@ public final class VolumeReports {
     } else if (!ForgottenVolumes.isForeign(state.getClusterInfo(), manifest)
         && edit.isDeletionDeferred(worker.info().getName(), manifest.getId())) {
       edit.deleteDirectory(worker.info().getName(), manifest.getId());
-    } else if (!Volumes.isListed(worker.worker(), manifest.getId())
+    } else if (!PendingDeletions.isDeletedOrUnclaimed(state, worker.worker(), manifest.getId())
         && !StateBudget.isExhausted(state)
         && !(ForgottenVolumes.isRecoverable(state, manifest) && tryRecoverVolume(manifest))) {
       edit.addUnclaimed(worker.info().getName(), manifest);

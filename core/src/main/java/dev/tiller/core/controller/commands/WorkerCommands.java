@@ -272,7 +272,7 @@ public final class WorkerCommands {
       putWorker(setKey(changeStatus(proposed, worker, worker.status()), command).clearKeyRevoked());
       return Results.APPLIED;
     }
-    if (worker != null && worker.incarnation() == 0 && worker.worker().getKeyHash().isEmpty()) {
+    if (worker != null && worker.isUnenrolled()) {
       // A restore releases every name, since the new cluster has another CA.
       putWorker(setKey(worker.worker().toBuilder(), command));
       return Results.APPLIED;
@@ -293,11 +293,13 @@ public final class WorkerCommands {
 
   private Worker.Builder setKey(Worker.Builder worker, EnrolWorker command) {
     worker.setKeyHash(command.getKeyHash()).clearKeyReplacement();
-    if (!command.getPreviousKeyHash().isEmpty()
-        && proposed.getState().getClusterInfo().getHoldMs() > 0) {
+    if (proposed.getState().getClusterInfo().getHoldMs() > 0) {
       worker
           .getKeyReplacementBuilder()
-          .setPreviousKeyHash(command.getPreviousKeyHash())
+          .setPreviousKeyHash(
+              command.getPreviousKeyHash().isEmpty()
+                  ? command.getKeyHash()
+                  : command.getPreviousKeyHash())
           .setSequence(proposed.getSequence());
     }
     return worker;
