@@ -18,7 +18,7 @@ The parser is our own 130 lines, because Traefik's is Go's. It refuses comments 
 A rule without a literal host would overlap every route, and its first submitter would block all teams. So it gets a negative priority, and conflicts only with other such rules.
 
 An automatic revert passes no check. So a job also claims the routes of every version since its stable one, and the revert keeps the failed version's `export.to`.
-The claims are links in `JobLinks`, by importing namespace and host. A change that adds no claim reads no link and stays in its partition; one that adds a claim runs serially.
+The claims are in [a radix tree](bug-N1746-route-claims.md). A change that adds no claim reads no link and stays in its partition; one that adds a claim runs serially.
 
 ## Bad tags
 

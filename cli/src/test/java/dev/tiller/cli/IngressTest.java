@@ -4,10 +4,13 @@ import static dev.tiller.cli.DevCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.core.ingress.TraefikOptions;
 import dev.tiller.protocol.transport.FreePorts;
-import dev.tiller.server.ingress.TraefikOptions;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -27,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -63,6 +68,10 @@ class IngressTest {
         cli.readJson("token", "create", "traefik", "--role=read", "--namespace=ops")
             .get("secret")
             .asString();
+    Path tlsOptions =
+        Files.writeString(
+            directory.resolve("tls.yaml"),
+            "tls: {options: {mutual: {clientAuth: {clientAuthType: RequireAnyClientCert}}}}");
     traefikProcess =
         new ProcessBuilder(
                 "sh",
@@ -73,11 +82,13 @@ class IngressTest {
                   --providers.http.endpoint="$TILLER_ADDR/v1/discovery/traefik?namespace=ops" \
                   --providers.http.headers.Authorization="Bearer $2" \
                   --providers.http.tls.ca="$TILLER_CA_FILE" --providers.http.pollinterval=1s \
+                  --providers.file.filename="$3" \
                   --entrypoints.traefik.address="127.0.0.1:$(($1 + 1))"
                 """,
                 cluster.dataDirectory.resolve("env").toString(),
                 Integer.toString(traefik.getPort()),
-                token)
+                token,
+                tlsOptions.toString())
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("traefik.log").toFile())
             .start();
@@ -188,6 +199,103 @@ class IngressTest {
       cli.runSuccessfully("job", "stop", "--purge", "--namespace=maps", "mixed");
       cli.runSuccessfully("job", "stop", "--purge", "--namespace=billing", "api");
     }
+  }
+
+  /** X2, N1782: Traefik uses its default options for a host to which two routers give others. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Host(`mutual.example.com`) && Path(`/a`) && Path(`/b`)",
+        "HostRegexp(`.+`) && !Host(`Mutual.example.com`)",
+        "Host(`other.example.com`) && !(Host(`mutual.example.com`) || Host(`*.example.com`))",
+        "Host(`mutual.example.com.`)",
+        "Host(`*.example.com`)",
+        "Host(`*`)"
+      })
+  void noRuleOfAnotherTeamEndsTheCheckOfClientCertificates(String rule) throws Exception {
+    submitTags(
+        "maps",
+        "mutual",
+        List.of(
+            "traefik.http.routers.r.rule=Host(`mutual.example.com`)",
+            "traefik.http.routers.r.tls.options=mutual@file"));
+    submitTags(
+        "billing",
+        "open",
+        List.of(
+            "traefik.http.routers.r.rule=" + rule,
+            "traefik.http.routers.r.tls=true",
+            "traefik.http.routers.probe.rule=Host(`open.example.com`)",
+            "traefik.http.routers.probe.tls=true"));
+    try {
+      waitUntil(() -> sendTlsRequest("open.example.com").equals("503"));
+
+      assertThat(sendTlsRequest("mutual.example.com")).isEqualTo("000");
+    } finally {
+      cli.runSuccessfully("job", "stop", "--purge", "--namespace=billing", "open");
+      cli.runSuccessfully("job", "stop", "--purge", "--namespace=maps", "mutual");
+      waitUntil(() -> sendTlsRequest("open.example.com").equals("404"));
+    }
+  }
+
+  /** Returns the status, or 000 without a response. It presents no client certificate. */
+  private static String sendTlsRequest(String host) {
+    String address = host + ":" + traefik.getPort();
+    String command =
+        "curl --silent --insecure --noproxy * --max-time 30 --output /dev/null --write-out %%{http_code} --resolve %s:127.0.0.1 https://%s/"
+            .formatted(address, address);
+    try (InputStream output =
+        new ProcessBuilder(Splitter.on(' ').splitToList(command)).start().getInputStream()) {
+      return new String(output.readAllBytes(), UTF_8);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** N1716, V2, X4 and N1729. */
+  @Test
+  void routeGoesToTheLongestPathThatHasTasks() throws Exception {
+    try {
+      runRoutedJob("site", "[shop.example.com, www.with.an.alias.shop.example.com]", 1);
+      runRoutedJob("m-api", "[shop.example.com/api]", 1);
+      runRoutedJob("a-api", "[shop.example.com/api]", 0);
+      runRoutedJob("z-api", "[shop.example.com/api]", 0);
+      runRoutedJob("old", "[shop.example.com/old, old.example.com]", 0);
+      waitForResponse(traefik, "shop.example.com", "/old", "503 no available server");
+      cli.runSuccessfully("job", "stop", "--namespace=maps", "old");
+
+      for (InetSocketAddress proxy : List.of(traefik, haproxy)) {
+        waitForResponse(proxy, "shop.example.com", "/old", "200 maps site");
+        waitForResponse(proxy, "shop.example.com", "/api", "200 maps m-api");
+        assertThat(sendRequest(proxy, "GET", "old.example.com", "/")).startsWith("503");
+      }
+
+      // The new tasks never become healthy, so the route depends on the old one.
+      String renamedPort =
+          createRoutedJob("m-api", "[shop.example.com/api, renamed.example.com]", 1)
+              .replace("ports: [http]", "ports: [web]")
+              .replace("server.port=http", "server.port=web");
+      Path file = Files.writeString(directory.resolve("renamed.yaml"), renamedPort);
+      cli.runSuccessfully("job", "run", "--detach", "--namespace=maps", file);
+      waitForResponse(traefik, "renamed.example.com", "/", "200 maps m-api");
+    } finally {
+      for (String name : List.of("site", "m-api", "a-api", "z-api", "old")) {
+        cli.runCommand("job", "stop", "--purge", "--detach", "--namespace=maps", name);
+      }
+    }
+  }
+
+  private static String createRoutedJob(String name, String routes, int count) throws IOException {
+    return createJob("maps", name)
+        .replace("name: web", "name: " + name)
+        .replaceFirst("count: \\d+", "count: " + count)
+        .replace("[maps.example.com]", routes)
+        .replace("tags: [", "tags: [traefik.http.services.s.loadbalancer.server.port=http, ");
+  }
+
+  private static void runRoutedJob(String name, String routes, int count) throws Exception {
+    Cli.Result result = runJob("maps", createRoutedJob(name, routes, count));
+    assertThat(result.exitCode()).as(result.toString()).isZero();
   }
 
   /** One option that Traefik cannot decode would freeze the routes of every team. */

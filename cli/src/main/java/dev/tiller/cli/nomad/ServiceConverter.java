@@ -2,7 +2,7 @@ package dev.tiller.cli.nomad;
 
 import com.google.common.base.Splitter;
 import dev.tiller.cli.nomad.syntax.Block;
-import dev.tiller.server.ingress.TraefikTags;
+import dev.tiller.core.ingress.TraefikTags;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

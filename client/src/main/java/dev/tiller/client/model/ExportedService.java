@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What a job shows to the namespaces in its {@code export}.
  *
- * @param routes those of {@code export.routes}, as HOST/PATH
+ * @param routes those of {@code export.routes}, as HOST/PATH; none while the job is stopped
  * @param claimedRoutes also those of its Traefik rules, in which the host may be "*"
  * @param tasks the tasks that discovery lists
  */

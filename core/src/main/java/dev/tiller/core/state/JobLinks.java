@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the jobs that refer to a name, without a scan. Derived and immutable. */
 public final class JobLinks {
-  public static final JobLinks EMPTY = new JobLinks(StringMap.createEmpty());
+  public static final JobLinks EMPTY = new JobLinks(StringMap.createEmpty(), RouteClaims.EMPTY);
 
   /** How one job refers to another. */
   public enum Relation {
@@ -25,9 +25,7 @@ public final class JobLinks {
     /** It has volumes, purged or not, in the namespace of that name, which is not the default. */
     VOLUME_OWNER,
     /** It is visible, and exported to the namespace of that name. */
-    EXPORT,
-    /** It has one of the {@link RouteClaims} with that key, which is a namespace and a host. */
-    HOST
+    EXPORT
   }
 
   private record Link(Relation relation, String targetName) {
@@ -38,9 +36,15 @@ public final class JobLinks {
 
   // Each inner map is a set of job names, and is not empty.
   private final StringMap<StringMap<Boolean>> namesByLink;
+  private final RouteClaims routeClaims;
 
-  private JobLinks(StringMap<StringMap<Boolean>> namesByLink) {
+  private JobLinks(StringMap<StringMap<Boolean>> namesByLink, RouteClaims routeClaims) {
     this.namesByLink = namesByLink;
+    this.routeClaims = routeClaims;
+  }
+
+  RouteClaims getRouteClaims() {
+    return routeClaims;
   }
 
   /** Returns the names of the jobs that have {@code relation} to {@code targetName}. */
@@ -53,7 +57,9 @@ public final class JobLinks {
   /** Each of {@code partitions} has the links of the jobs in the partition of its index. */
   public static JobLinks joinPartitions(List<JobLinks> partitions) {
     StringMap<StringMap<Boolean>> joined = StringMap.createEmpty();
+    RouteClaims joinedClaims = RouteClaims.EMPTY;
     for (JobLinks partition : partitions) {
+      joinedClaims = joinedClaims.addAll(partition.routeClaims);
       for (String key : partition.namesByLink.getKeys()) {
         if (joined.get(key) == null) {
           List<StringMap<Boolean>> names =
@@ -64,18 +70,23 @@ public final class JobLinks {
         }
       }
     }
-    return new JobLinks(joined);
+    return new JobLinks(joined, joinedClaims);
   }
 
   public boolean hasSameLinks(JobLinks other) {
-    return namesByLink.equals(other.namesByLink);
+    return namesByLink.equals(other.namesByLink) && routeClaims.equals(other.routeClaims);
   }
 
   /** Returns the links after {@code old} became {@code updated}. Null is an absent job. */
+  @SuppressWarnings("ReferenceEquality")
   public JobLinks replaceJob(String name, @Nullable JobState old, @Nullable JobState updated) {
     List<Link> oldLinks = old == null ? List.of() : getLinks(old);
     List<Link> newLinks = updated == null ? List.of() : getLinks(updated);
     JobLinks links = replaceLinks(name, oldLinks, newLinks);
+    RouteClaims claims = routeClaims.replaceJob(name, old, updated);
+    if (claims != routeClaims) {
+      links = new JobLinks(links.namesByLink, claims);
+    }
     String namespace = Namespaces.getNamespace(name);
     if (namespace.equals(Namespaces.DEFAULT)) {
       return links;
@@ -114,7 +125,7 @@ public final class JobLinks {
     String key = link.toKey();
     StringMap<Boolean> names =
         namesByLink.getOrDefault(key, StringMap.createEmpty()).with(name, isLinked ? true : null);
-    return new JobLinks(namesByLink.with(key, names.size() == 0 ? null : names));
+    return new JobLinks(namesByLink.with(key, names.size() == 0 ? null : names), routeClaims);
   }
 
   /** Returns whether {@code job} is purged, and still has a live task. */
@@ -157,9 +168,6 @@ public final class JobLinks {
   private static List<Link> getExportLinks(JobState job) {
     List<Link> links = new ArrayList<>();
     addLinks(links, Relation.EXPORT, RouteClaims.listImporters(job.getSpec()));
-    for (RouteClaims.Claim claim : RouteClaims.listClaims(job, job.getSpec())) {
-      links.add(new Link(Relation.HOST, claim.getIndexKey()));
-    }
     return links;
   }
 

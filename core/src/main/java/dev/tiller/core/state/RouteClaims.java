@@ -1,33 +1,55 @@
 package dev.tiller.core.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import dev.tiller.core.ingress.TraefikTags;
 import dev.tiller.core.model.Export;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.state.collections.PrefixMultiset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes that an exported job reserves in the namespaces that import it. Claims of different
- * namespaces never overlap, so no proxy has to choose between two teams.
+ * What exported jobs reserve in the namespaces that import them: routes, and the TLS options of
+ * their hosts. Claims of different namespaces never conflict, so no proxy has to choose between two
+ * teams. Derived and immutable.
+ *
+ * @param keys has each claim twice: under {@link #ALL_NAMESPACES}, and under its job's namespace
  */
-public final class RouteClaims {
-  /** {@code route} is an element of {@code Export.claimed_routes}. */
-  record Claim(String importer, String route) {
-    /** Equal for all claims that can overlap. */
-    String getIndexKey() {
-      return importer + " " + route.substring(0, route.indexOf('/') + 1);
-    }
+public record RouteClaims(PrefixMultiset keys) {
+  static final RouteClaims EMPTY = new RouteClaims(PrefixMultiset.EMPTY);
 
-    boolean overlapsClaim(Claim other) {
-      return importer.equals(other.importer)
-          && (route.startsWith(other.route) || other.route.startsWith(route));
+  private static final String ALL_NAMESPACES = "";
+
+  private sealed interface Claim {
+    String formatKey();
+  }
+
+  /** {@code route} is an element of {@code Export.claimed_routes}. */
+  private record RouteClaim(String importer, String route) implements Claim {
+    @Override
+    public String formatKey() {
+      return importer + " " + route;
     }
   }
 
-  private RouteClaims() {}
+  /** Traefik uses its default options for a host whose routers name different ones. */
+  private record TlsClaim(String importer, String host, String optionsHash) implements Claim {
+    String formatHostKey() {
+      return importer + " " + host + " ";
+    }
+
+    @Override
+    public String formatKey() {
+      return formatHostKey() + optionsHash;
+    }
+  }
 
   /** Returns the namespaces to which {@code spec}, which has an export, is exported. */
   public static List<String> listImporters(JobSpec spec) {
@@ -36,66 +58,135 @@ public final class RouteClaims {
         : spec.getExport().getNamespacesList();
   }
 
-  /** Returns the strings of {@code export} and its links, in the units of {@link StateBudget}. */
+  /** Returns the strings of {@code export} and its claims, in the units of {@link StateBudget}. */
   static long countElements(Export export) {
-    long linkCount =
-        Math.max(1L, export.getNamespacesCount()) * (1 + export.getClaimedRoutesCount());
-    return export.getRoutesCount() + export.getClaimedRoutesCount() + 8 * linkCount;
+    long importerElementCount = 8;
+    for (String route : export.getClaimedRoutesList()) {
+      // Two keys for the route and two for its host's options, each with up to two nodes.
+      importerElementCount += 14 + route.length() / 24;
+    }
+    return export.getRoutesCount()
+        + export.getClaimedRoutesCount()
+        + Math.max(1, export.getNamespacesCount()) * importerElementCount;
   }
 
   /**
-   * Returns the claims of {@code job} if its current spec is {@code spec}. They include the routes
-   * that an automatic revert can restore, because nothing refuses that revert.
-   */
-  static Set<Claim> listClaims(@Nullable JobState job, JobSpec spec) {
-    if (!spec.hasExport()) {
-      return Set.of();
-    }
-    Set<String> routes = new LinkedHashSet<>(spec.getExport().getClaimedRoutesList());
-    if (job != null && job.record().getStableVersion() != 0) {
-      for (JobVersion version : job.versions()) {
-        if (version.getVersion() >= job.record().getStableVersion()) {
-          routes.addAll(version.getSpec().getExport().getClaimedRoutesList());
-        }
-      }
-    }
-    Set<Claim> claims = new LinkedHashSet<>();
-    for (String importer : listImporters(spec)) {
-      routes.forEach(route -> claims.add(new Claim(importer, route)));
-    }
-    return claims;
-  }
-
-  /**
-   * Returns why {@code spec} cannot become its job's next version, or null. It reads other jobs
-   * only for a new claim, so other changes stay within their partition.
+   * Returns why {@code spec} cannot become its job's next version, or null. It reads the index only
+   * for a new claim, so other changes stay within their partition.
    */
   public static @Nullable String findConflict(ClusterState state, JobSpec spec) {
     if (!spec.hasExport()) {
       return null;
     }
     JobState job = state.findVisibleJob(spec.getName());
-    Set<Claim> heldClaims = job == null ? Set.of() : listClaims(job, job.getSpec());
+    Set<Claim> heldClaims = listClaims(job);
     String namespace = Namespaces.getNamespace(spec.getName());
-    for (Claim claim : listClaims(job, spec)) {
-      if (!heldClaims.contains(claim) && isClaimedByOther(state, claim, namespace)) {
-        return ("route=%s overlaps one that a job of another namespace exports to namespace=%s;"
-                + " use another host or path, or ask that namespace's operators who has it")
-            .formatted(claim.route(), claim.importer());
+    for (Claim claim : Sets.difference(listClaims(job, spec), heldClaims)) {
+      String conflict = state.getJobLinks().getRouteClaims().findConflict(claim, namespace);
+      if (conflict != null) {
+        return conflict;
       }
     }
     return null;
   }
 
-  private static boolean isClaimedByOther(ClusterState state, Claim claim, String namespace) {
-    for (String name : state.getJobLinks().getNames(JobLinks.Relation.HOST, claim.getIndexKey())) {
-      JobState other =
-          Namespaces.getNamespace(name).equals(namespace) ? null : state.findVisibleJob(name);
-      if (other != null
-          && listClaims(other, other.getSpec()).stream().anyMatch(claim::overlapsClaim)) {
-        return true;
+  private @Nullable String findConflict(Claim claim, String namespace) {
+    int otherCount = countOtherOverlaps(claim.formatKey(), namespace);
+    return switch (claim) {
+      case RouteClaim(String importer, String route) ->
+          otherCount == 0
+              ? null
+              : ("route=%s overlaps one that a job of another namespace exports to namespace=%s;"
+                      + " use another host or path, or ask that namespace's operators who has it")
+                  .formatted(route, importer);
+      case TlsClaim tls ->
+          otherCount == countOtherOverlaps(tls.formatHostKey(), namespace)
+              ? null
+              : ("host=%s has other tls.options in a job that another namespace exports to"
+                      + " namespace=%s, and Traefik would use neither; use the same options or"
+                      + " another host")
+                  .formatted(tls.host(), tls.importer());
+    };
+  }
+
+  private int countOtherOverlaps(String key, String namespace) {
+    return keys.countOverlaps(ALL_NAMESPACES + " " + key)
+        - keys.countOverlaps(namespace + " " + key);
+  }
+
+  /** Returns the claims after {@code old} became {@code updated}. Null is an absent job. */
+  RouteClaims replaceJob(String name, @Nullable JobState old, @Nullable JobState updated) {
+    if (hasSameClaims(old, updated)) {
+      return this;
+    }
+    Set<Claim> oldClaims = listClaims(old);
+    Set<Claim> newClaims = listClaims(updated);
+    PrefixMultiset result = keys;
+    for (Claim claim : Sets.symmetricDifference(oldClaims, newClaims)) {
+      for (String owner : List.of(ALL_NAMESPACES, Namespaces.getNamespace(name))) {
+        result =
+            result.addCount(owner + " " + claim.formatKey(), newClaims.contains(claim) ? 1 : -1);
       }
     }
-    return false;
+    return oldClaims.equals(newClaims) ? this : new RouteClaims(result);
+  }
+
+  RouteClaims addAll(RouteClaims other) {
+    return new RouteClaims(keys.addAll(other.keys));
+  }
+
+  /** May return false for equal claims. It spares most writes of a job the parsing of its tags. */
+  private static boolean hasSameClaims(@Nullable JobState old, @Nullable JobState updated) {
+    if (!isExported(old) && !isExported(updated)) {
+      return true;
+    }
+    return old != null
+        && updated != null
+        && old.isVisible() == updated.isVisible()
+        && old.record().getVersion() == updated.record().getVersion()
+        && old.record().getStableVersion() == updated.record().getStableVersion()
+        && old.versions().equals(updated.versions());
+  }
+
+  private static boolean isExported(@Nullable JobState job) {
+    return job != null && job.isVisible() && job.getSpec().hasExport();
+  }
+
+  private static Set<Claim> listClaims(@Nullable JobState job) {
+    return job != null && isExported(job) ? listClaims(job, job.getSpec()) : Set.of();
+  }
+
+  /**
+   * Returns the claims of {@code job} if its current spec is {@code spec}. They include those that
+   * an automatic revert can restore, because nothing refuses that revert.
+   */
+  private static Set<Claim> listClaims(@Nullable JobState job, JobSpec spec) {
+    Set<Claim> claims = new LinkedHashSet<>();
+    List<String> importers = listImporters(spec);
+    addClaims(claims, importers, spec);
+    if (job != null && job.record().getStableVersion() != 0) {
+      for (JobVersion version : job.versions()) {
+        if (version.getVersion() >= job.record().getStableVersion()
+            && version.getSpec().hasExport()) {
+          addClaims(claims, importers, version.getSpec());
+        }
+      }
+    }
+    return claims;
+  }
+
+  private static void addClaims(Set<Claim> claims, List<String> importers, JobSpec spec) {
+    for (String route : spec.getExport().getClaimedRoutesList()) {
+      importers.forEach(importer -> claims.add(new RouteClaim(importer, route)));
+    }
+    TraefikTags traefik = TraefikTags.findUsableTags(spec);
+    if (traefik != null) {
+      traefik
+          .listTlsOptionsByHost()
+          .forEach((host, options) -> {
+            String hash = Hashing.sha256().hashString(options.toString(), UTF_8).toString();
+            importers.forEach(importer -> claims.add(new TlsClaim(importer, host, hash)));
+          });
+    }
   }
 }

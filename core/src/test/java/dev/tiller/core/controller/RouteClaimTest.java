@@ -4,6 +4,7 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -15,6 +16,8 @@ import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.RouteClaims;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -73,6 +76,67 @@ class RouteClaimTest {
       String jobName, String importer, String route, Code expected) {
     assertThat(fixture.decideCommand(createClaim(jobName, importer, route)).getCode())
         .isEqualTo(expected);
+  }
+
+  private Code claimTlsRoute(String jobName, String path, String option) {
+    Command.Builder command = createClaim(jobName, "ops", "tls.com" + path);
+    command
+        .getPutJobBuilder()
+        .getSpecBuilder()
+        .addTags("traefik.enable=true")
+        .addTags("traefik.http.routers.r.rule=Host(`tls.com`) && PathPrefix(`%s`)".formatted(path))
+        .addTags("traefik.http.routers.r." + option);
+    return fixture.decideCommand(command).getCode();
+  }
+
+  /** X3: Traefik would drop the first job's options, and so its check of client certificates. */
+  @ParameterizedTest
+  @CsvSource({
+    "other/web, tls.options=mutual@file, tls=true, CONFLICT",
+    "other/web, tls.options=mutual@file, tls.certresolver=acme, CONFLICT",
+    "other/web, tls.options=mutual@file, TLS.Options=modern@file, CONFLICT",
+    "other/web, tls=true, tls.options=mutual@file, CONFLICT",
+    "other/web, tls=true, tls.options=default, APPLIED",
+    "other/web, tls.options=mutual@file, tls.options=mutual@file, APPLIED",
+    "other/web, tls.options=mutual@file, tls=false, APPLIED",
+    "team/sibling, tls.options=mutual@file, tls=true, APPLIED"
+  })
+  void namespacesOnOneHostNameTheSameTlsOptions(
+      String jobName, String firstOption, String secondOption, Code expected) {
+    assertThat(claimTlsRoute("team/web", "/a", firstOption)).isEqualTo(Code.APPLIED);
+
+    assertThat(claimTlsRoute(jobName, "/b", secondOption)).isEqualTo(expected);
+
+    fixture.stopJob("team/web", true);
+    assertThat(claimTlsRoute(jobName, "/b", secondOption)).isIn(Code.APPLIED, Code.UNCHANGED);
+  }
+
+  private static JobSpec createLargeExport(String jobName, String pathPrefix) {
+    Export.Builder export = Export.newBuilder().setPortName("http");
+    for (int index = 0; index < 32; index++) {
+      export.addClaimedRoutes("big.com/%s/%d/".formatted(pathPrefix, index));
+    }
+    for (int index = 0; index < 8; index++) {
+      export.addNamespaces("proxy" + index);
+    }
+    return createSpec(jobName, 0, 100).setExport(export).build();
+  }
+
+  /** N1746: the check rebuilt every other job's claims for each new claim, which took seconds. */
+  @Test
+  void checkOfNewRoutesAllocatesNothingForOtherJobsOnTheHost() {
+    for (int index = 0; index < 200; index++) {
+      JobSpec spec = createLargeExport("team/web" + index, "team" + index);
+      fixture.decideCommand(Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(spec)));
+    }
+    assertThat(fixture.getState().getExportedJobs("proxy0")).hasSize(200);
+    JobSpec spec = createLargeExport("other/web", "other");
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(RouteClaims.findConflict(fixture.getState(), spec)).isNull();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
   }
 
   @Test

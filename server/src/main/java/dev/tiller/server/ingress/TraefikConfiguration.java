@@ -2,97 +2,144 @@ package dev.tiller.server.ingress;
 
 import com.google.common.base.Splitter;
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.core.ingress.TraefikTags;
+import dev.tiller.server.ingress.TraefikRouters.Rank;
+import dev.tiller.server.ingress.TraefikRouters.Router;
+import java.io.OutputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Builds the response to Traefik's HTTP provider. Each job's names get that job's id as a prefix.
+ * Writes the response to Traefik's HTTP provider, one element at a time. Each job's names get that
+ * job's id as a prefix.
  */
 public final class TraefikConfiguration {
-  /** Exceeds every priority of a tag, so a rule without a host ranks below all rules with one. */
-  private static final int FALLBACK_PRIORITY_OFFSET = 1_000_000_000;
-
-  private final ObjectNode root = ApiJson.MAPPER.createObjectNode();
-
   /**
-   * Adds the job's routers, middlewares and services.
-   *
-   * @param listServers gives the HOST:PORT of each task for a port name, or null for the exported
-   *     port
+   * @param listUrls gives the URL of each task of the service with a name
    */
-  public void addJob(
-      String id, TraefikTags tags, Function<@Nullable String, List<String>> listServers) {
-    tags.routers.forEach((name, router) -> addRouter(id, name, router));
-    tags.middlewares.forEach((name, options) -> addElement("middlewares", id, name, options));
-    tags.services.forEach((name, service) -> {
-      Map<String, Object> options = new TreeMap<>(service);
-      String portName = (String) options.remove(TraefikTags.PORT_OPTION);
-      Object scheme = Objects.requireNonNullElse(options.remove(TraefikTags.SCHEME_OPTION), "http");
-      List<String> servers = listServers.apply(portName);
-      // Traefik refuses an empty object or list. A service without servers answers 503.
-      options.putIfAbsent("loadbalancer.passhostheader", true);
-      if (!servers.isEmpty()) {
-        options.put(
-            "loadbalancer.servers",
-            servers.stream().map(server -> Map.of("url", scheme + "://" + server)).toList());
-      }
-      addElement("services", id, name, options);
-    });
+  public record Job(
+      String id, TraefikTags tags, boolean isStopped, Function<String, Stream<String>> listUrls) {
+    List<Router> listRouters() {
+      return TraefikRouters.listRouters(tags, isStopped);
+    }
+
+    boolean hasTasks(Router router) {
+      return listUrls.apply(router.serviceName()).findAny().isPresent();
+    }
+  }
+
+  private final JsonGenerator generator;
+  private String openKind = "";
+
+  private TraefikConfiguration(JsonGenerator generator) {
+    this.generator = generator;
   }
 
   /** Equal jobs in the same order give equal bytes, by which Traefik sees that nothing changed. */
-  public byte[] encodeJson() {
-    return ApiJson.MAPPER.writeValueAsBytes(root);
+  public static void writeJobs(Supplier<Stream<Job>> jobs, OutputStream output) {
+    JsonGenerator generator =
+        ApiJson.MAPPER
+            .writer()
+            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+            .createGenerator(output);
+    generator.writeStartObject();
+    var configuration = new TraefikConfiguration(generator);
+    Set<Rank> servedRanks = new HashSet<>();
+    jobs.get()
+        .forEach(job ->
+            job.listRouters().stream()
+                .filter(job::hasTasks)
+                .forEach(router -> servedRanks.add(router.rank())));
+    jobs.get().forEachOrdered(job -> configuration.writeRouters(job, servedRanks));
+    jobs.get().forEachOrdered(configuration::writeMiddlewares);
+    jobs.get().forEachOrdered(configuration::writeServices);
+    if (!configuration.openKind.isEmpty()) {
+      generator.writeEndObject().writeEndObject();
+    }
+    generator.writeEndObject().close();
   }
 
-  /** A rule that matches both literal hosts and others becomes two routers, one of each rank. */
-  private void addRouter(String id, String name, Map<String, Object> router) {
-    Map<String, Object> options = new TreeMap<>(router);
-    options.put("service", qualifyName(id, TraefikTags.normalizeName(router.get("service"))));
-    String rule = TraefikTags.getRule(router);
-    Set<Route> routes = TraefikRule.listRoutes(rule);
-    List<String> hostRoutes =
-        routes.stream().filter(route -> !route.hasAnyHost()).map(Route::toString).toList();
-    if (hostRoutes.size() == routes.size()) {
-      addElement("routers", id, name, options);
-      return;
+  /** Of two routers of equal rank, the one with tasks gets the requests. */
+  private void writeRouters(Job job, Set<Rank> servedRanks) {
+    for (Router router : job.listRouters()) {
+      Rank rank = router.rank();
+      Map<String, Object> options = router.options();
+      options.put("service", qualifyName(job.id(), router.serviceName()));
+      options.put(
+          "priority",
+          servedRanks.contains(rank) && !job.hasTasks(router)
+              ? rank.getLowerPriority()
+              : rank.priority());
+      writeElement("routers", job.id(), router.name(), options);
     }
-    int taggedPriority = (Integer) router.getOrDefault("priority", 0);
-    int priority = taggedPriority == 0 ? rule.length() : taggedPriority;
-    options.put("priority", priority - FALLBACK_PRIORITY_OFFSET);
-    addElement("routers", id, name, options);
-    if (!hostRoutes.isEmpty()) {
-      options.put("priority", priority);
-      options.put("rule", "(%s) && (%s)".formatted(rule, TraefikRule.formatRule(hostRoutes)));
-      addElement("routers", id, name + ":hosts", options);
-    }
+  }
+
+  private void writeMiddlewares(Job job) {
+    job.tags()
+        .getMiddlewares()
+        .forEach((name, options) -> writeElement("middlewares", job.id(), name, options));
+  }
+
+  private void writeServices(Job job) {
+    job.tags()
+        .getServices()
+        .forEach((name, service) -> {
+          Map<String, Object> options = new TreeMap<>(service);
+          options.remove(TraefikTags.PORT_OPTION);
+          options.remove(TraefikTags.SCHEME_OPTION);
+          // Traefik refuses an empty object or list. A service without servers answers 503.
+          options.putIfAbsent("loadbalancer.passhostheader", true);
+          List<?> servers = job.listUrls().apply(name).map(url -> Map.of("url", url)).toList();
+          if (!servers.isEmpty()) {
+            options.put("loadbalancer.servers", servers);
+          }
+          writeElement("services", job.id(), name, options);
+        });
   }
 
   /** {@code options} is sorted, so a section precedes its options. */
-  private void addElement(String kind, String id, String name, Map<String, Object> options) {
+  private void writeElement(String kind, String id, String name, Map<String, Object> options) {
+    ObjectNode element = ApiJson.MAPPER.createObjectNode();
     options.forEach((option, value) -> {
-      ObjectNode parent =
-          root.withObjectProperty("http")
-              .withObjectProperty(kind)
-              .withObjectProperty(qualifyName(id, name));
+      ObjectNode parent = element;
       List<String> keys = Splitter.on('.').splitToList(option);
       for (String key : keys.subList(0, keys.size() - 1)) {
         parent = getChild(parent, key, hasEarlierOption(options, option));
       }
-      parent.set(
-          keys.getLast(),
-          ApiJson.MAPPER.valueToTree(
-              TraefikTags.MIDDLEWARE_OPTIONS.contains(option)
-                  ? qualifyMiddlewares(id, (List<?>) value)
-                  : value));
+      if (value instanceof Map<?, ?>) {
+        parent.putObject(keys.getLast());
+      } else {
+        parent.putPOJO(
+            keys.getLast(),
+            TraefikTags.MIDDLEWARE_OPTIONS.contains(option)
+                ? qualifyMiddlewares(id, (List<?>) value)
+                : value);
+      }
     });
+    openSection(kind);
+    generator.writePOJOProperty(qualifyName(id, name), element);
+  }
+
+  private void openSection(String kind) {
+    if (kind.equals(openKind)) {
+      return;
+    } else if (openKind.isEmpty()) {
+      generator.writeObjectPropertyStart("http");
+    } else {
+      generator.writeEndObject();
+    }
+    generator.writeObjectPropertyStart(kind);
+    openKind = kind;
   }
 
   /** A key such as "domains[3]" continues the array's last element, or appends one. */

@@ -1,4 +1,4 @@
-/** The routes of exported jobs, and their configuration for Traefik. */
+/** The configuration of exported jobs for Traefik. */
 @NullMarked
 package dev.tiller.server.ingress;
 

@@ -5,11 +5,11 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import com.google.common.base.CharMatcher;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.core.ingress.Route;
+import dev.tiller.core.ingress.TraefikTags;
 import dev.tiller.core.model.Export;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
-import dev.tiller.server.ingress.Route;
-import dev.tiller.server.ingress.TraefikTags;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -91,6 +91,12 @@ final class ExportFields {
   }
 
   private static TraefikTags parseTraefikTags(JobSpec.Builder spec, List<String> routes) {
+    for (String tag : spec.getTagsList()) {
+      String error = TraefikTags.findError(tag);
+      if (error != null) {
+        throw new InvalidFieldException("tags", quoteValue(tag) + ": " + error);
+      }
+    }
     try {
       return new TraefikTags(spec.getName(), spec.getTagsList(), routes);
     } catch (IllegalArgumentException invalid) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,9 +40,10 @@ public final class ExportValues {
       int tagIndex = section.indexOf('.') + 1;
       String tag = section.substring(tagIndex);
       List<ExportedService> selected =
-          services.stream()
-              .filter(service -> tagIndex == 0 || service.tags().contains(tag))
-              .toList();
+          removeShadowingRoutes(
+              services.stream()
+                  .filter(service -> tagIndex == 0 || service.tags().contains(tag))
+                  .toList());
       values.put(
           section,
           section.startsWith(ROUTES)
@@ -49,6 +51,29 @@ public final class ExportValues {
               : Lists.transform(selected, service -> toValues(template, service)));
     }
     return values;
+  }
+
+  /** A job without tasks leaves each of its routes to another job that has it, and has tasks. */
+  private static List<ExportedService> removeShadowingRoutes(List<ExportedService> services) {
+    Set<String> servedRoutes =
+        services.stream()
+            .filter(service -> !service.tasks().isEmpty())
+            .flatMap(service -> service.routes().stream())
+            .collect(Collectors.toSet());
+    return Lists.transform(
+        services,
+        service ->
+            service.tasks().isEmpty()
+                ? new ExportedService(
+                    service.namespace(),
+                    service.job(),
+                    service.tags(),
+                    service.routes().stream()
+                        .filter(route -> !servedRoutes.contains(route))
+                        .toList(),
+                    service.claimedRoutes(),
+                    service.tasks())
+                : service);
   }
 
   /** A route precedes its prefixes, for a proxy that takes the first match. */

@@ -7,6 +7,7 @@ import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinitionBuilder;
 import dev.tiller.core.model.JobSpec;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,9 @@ class ExportFieldsTest {
           traefik.http.routers.web.rule=Host(`a.com`) /* */ || Host(`b.com`); expected && or ||
           traefik.http.routers.web.rule=Host("\\x62.com"); expected a string
           traefik.http.routers.web.rule=Host(`a.com`; expected )
+          traefik.http.routers.web.rule=Host(`a.com`, `b.com`); Traefik 3 has no matcher
+          traefik.http.routers.web.rule=Host(`a.com`) && Headers(`a`, `b`); Traefik 3 has no matcher
+          traefik.http.middlewares.m.basicauth.realm=x; lacks basicauth.users
           traefik.http.routers.web.rul=Host(`a.com`); not a supported option
           traefik.http.routers.web.priority=high; expected an integer
           traefik.http.routers.web.service=api@internal; a service of this job
@@ -80,6 +84,28 @@ class ExportFieldsTest {
   void routeWithASpecialCharacterIsRefused(String route) {
     assertThatThrownBy(() -> parseJob(defineJob("tag", route)))
         .hasMessageContaining("expected HOST or HOST/PATH");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"routers.%s.priority=1", "routers.r.service=%s"})
+  void nameThatIsTooLongForAKeyOfYamlIsRefused(String tag) {
+    assertThatThrownBy(() -> parseJob(defineJob("traefik.http." + tag.formatted("a".repeat(980)))))
+        .isInstanceOf(InvalidFieldException.class);
+  }
+
+  @Test
+  void chainsThatMultiplyAreRefused() {
+    List<String> tags =
+        new ArrayList<>(List.of("traefik.enable=true", "traefik.http.routers.r.middlewares=m40"));
+    tags.add("traefik.http.middlewares.m0.compress=true");
+    for (int index = 0; index < 40; index++) {
+      tags.add(
+          "traefik.http.middlewares.m%d.chain.middlewares=m%d,m%d"
+              .formatted(index + 1, index, index));
+    }
+
+    assertThatThrownBy(() -> parseJob(defineJob("tag").tags(tags)))
+        .hasMessageContaining("more than 100 middlewares");
   }
 
   @Test

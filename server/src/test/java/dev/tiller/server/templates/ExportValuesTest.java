@@ -20,7 +20,12 @@ class ExportValuesTest {
               List.of(),
               List.of(new ExportedService.Endpoint(7, 0, "w", "dc1", "10.0.0.1", 80))),
           new ExportedService(
-              "maps", "web", List.of("public"), List.of("a.com/a"), List.of(), List.of()));
+              "maps",
+              "web",
+              List.of("public"),
+              List.of("a.com/a", "a.com/api"),
+              List.of(),
+              List.of()));
 
   @ParameterizedTest
   @CsvSource(
@@ -33,7 +38,7 @@ class ExportValuesTest {
           {{^exports.absent}}none{{/exports.absent}}; none
           {{#exports}}{{^tagged.a.b=c}}{{job}}{{/tagged.a.b=c}}{{/exports}}; web
           {{#routes}}[{{host}}{{path}} {{job}}]{{/routes}}; [a.com/api api][a.com/a web][a.com/ api]
-          {{#routes.public}}{{id}}{{/routes.public}}; maps:web
+          {{#routes.public}}[{{id}}{{path}}]{{/routes.public}}; [maps:web/api][maps:web/a]
           """)
   void templateListsExportedJobs(String text, String expected) {
     FileTemplate template = TemplateValidator.parseTemplate(text);

@@ -2,21 +2,19 @@ package dev.tiller.server.http.endpoints;
 
 import static dev.tiller.core.model.Token.Role.READ;
 
-import com.google.common.net.HostAndPort;
 import dev.tiller.client.model.ExportedService;
 import dev.tiller.client.model.Page;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.messages.Content;
 import dev.tiller.server.http.messages.Parameter;
+import dev.tiller.server.http.messages.StreamedContent;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.Discovery;
 import dev.tiller.server.http.views.ExportViews;
 import dev.tiller.server.ingress.TraefikConfiguration;
-import dev.tiller.server.ingress.TraefikTags;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -46,7 +44,7 @@ public final class ExportEndpoints {
                 "getTraefikConfiguration",
                 "Get the jobs that are exported to a namespace for Traefik's HTTP provider")
             .withParameters(TAG)
-            .buildContent(
+            .buildStream(
                 Content.JSON, exchange -> readExports(exchange, ExportEndpoints::renderTraefik)));
   }
 
@@ -78,7 +76,7 @@ public final class ExportEndpoints {
   private static long countRecords(ClusterState state, String namespace) {
     long recordCount = 0;
     for (JobState job : state.getExportedJobs(namespace)) {
-      recordCount += 1L + job.getSpec().getTagsCount() + job.slots().size();
+      recordCount += (1L + job.getSpec().getTagsCount()) * (1 + job.slots().size());
       if (recordCount > Exchange.MAX_LOOKUP_RECORD_COUNT) {
         return Long.MAX_VALUE;
       }
@@ -86,32 +84,14 @@ public final class ExportEndpoints {
     return recordCount;
   }
 
-  private static Content renderTraefik(Discovery discovery, Stream<JobState> jobs) {
-    var configuration = new TraefikConfiguration();
-    jobs.map(JobVerifier::verifyAllRecords)
-        .filter(job -> TraefikTags.isEnabled(job.getSpec().getTagsList()))
-        .forEach(job -> {
-          ExportedService service = ExportViews.renderService(discovery, job);
-          configuration.addJob(
-              service.formatId(),
-              new TraefikTags(service.job(), service.tags(), service.routes()),
-              portName ->
-                  formatServers(
-                      portName == null
-                          ? service.tasks()
-                          : ExportViews.listEndpoints(discovery, job, portName)));
-        });
-    return new Content(Content.JSON, configuration.encodeJson());
-  }
-
-  private static List<String> formatServers(List<ExportedService.Endpoint> endpoints) {
-    List<String> servers = new ArrayList<>();
-    for (ExportedService.Endpoint endpoint : endpoints) {
-      String host = DiscoveryEndpoints.findHost(endpoint.address());
-      if (host != null) {
-        servers.add(HostAndPort.fromParts(host, endpoint.port()).toString());
-      }
-    }
-    return servers;
+  private static StreamedContent renderTraefik(Discovery discovery, Stream<JobState> jobs) {
+    List<JobState> verifiedJobs = jobs.map(JobVerifier::verifyAllRecords).toList();
+    return new StreamedContent(
+        Content.JSON,
+        output ->
+            TraefikConfiguration.writeJobs(
+                () ->
+                    verifiedJobs.stream().flatMap(job -> TraefikServers.createJob(discovery, job)),
+                output));
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.tiller.client.model.ExportedService;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.model.Export;
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
@@ -11,7 +12,6 @@ import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Renders exported jobs. Tags and routes are those of the job's current version. */
 public final class ExportViews {
@@ -30,19 +30,20 @@ public final class ExportViews {
         Namespaces.getNamespace(job.name()),
         Namespaces.getLocalName(job.name()),
         job.getSpec().getTagsList(),
-        export.getRoutesList(),
+        job.record().getStopped() ? List.of() : export.getRoutesList(),
         export.getClaimedRoutesList(),
-        listEndpoints(discovery, job, null));
+        listEndpoints(discovery, job));
   }
 
-  /** Omits the tasks that lack the port. A null {@code portName} stands for the exported port. */
-  public static List<ExportedService.Endpoint> listEndpoints(
-      Discovery discovery, JobState job, @Nullable String portName) {
+  /** Omits the tasks that lack the exported port. */
+  private static List<ExportedService.Endpoint> listEndpoints(Discovery discovery, JobState job) {
     List<ExportedService.Endpoint> endpoints = new ArrayList<>();
     for (TaskEntry.Live task : discovery.listTasks(job)) {
       TaskAddress address = discovery.renderAddress(task);
       Integer port =
-          portName == null ? findExportedPort(job, task, address) : address.ports().get(portName);
+          address
+              .ports()
+              .get(getExportingSpec(job, task.task().getRevision()).getExport().getPortName());
       if (port != null) {
         endpoints.add(
             new ExportedService.Endpoint(
@@ -57,13 +58,9 @@ public final class ExportViews {
     return endpoints;
   }
 
-  /** A rollout may change the port, so a task has the one that its own revision exports. */
-  private static @Nullable Integer findExportedPort(
-      JobState job, TaskEntry.Live task, TaskAddress address) {
-    JobVersion version = job.findRevision(task.task().getRevision());
-    Export export =
-        (version != null && version.getSpec().hasExport() ? version.getSpec() : job.getSpec())
-            .getExport();
-    return address.ports().get(export.getPortName());
+  /** A rollout may change a port, so a task has the one that its own revision exports. */
+  public static JobSpec getExportingSpec(JobState job, long revision) {
+    JobVersion version = job.findRevision(revision);
+    return version != null && version.getSpec().hasExport() ? version.getSpec() : job.getSpec();
   }
 }

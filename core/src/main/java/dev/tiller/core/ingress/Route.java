@@ -1,4 +1,4 @@
-package dev.tiller.server.ingress;
+package dev.tiller.core.ingress;
 
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -43,7 +43,7 @@ public record Route(String host, String path) {
     return literal.lookingAt() ? new Route(ANY_HOST, literal.group()) : ANY;
   }
 
-  boolean hasAnyHost() {
+  public boolean hasAnyHost() {
     return host.equals(ANY_HOST);
   }
 

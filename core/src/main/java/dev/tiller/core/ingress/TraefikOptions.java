@@ -1,4 +1,4 @@
-package dev.tiller.server.ingress;
+package dev.tiller.core.ingress;
 
 import com.google.common.base.Splitter;
 import java.util.HashMap;
