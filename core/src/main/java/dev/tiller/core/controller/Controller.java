@@ -302,7 +302,7 @@ public final class Controller {
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
       case WORKER_BATCH -> recordBatchOrItsParts(command.getWorkerBatch());
       case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());
-      case PUT_TOKEN -> TokenCommands.putToken(proposed, command.getPutToken());
+      case PUT_TOKEN -> TokenCommands.putToken(proposed, command);
       case PUT_IDENTITY_PROVIDER ->
           IdentityProviders.putProvider(proposed, command.getPutIdentityProvider());
       case DELETE_IDENTITY_PROVIDER ->

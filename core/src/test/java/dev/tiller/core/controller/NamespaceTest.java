@@ -10,6 +10,7 @@ import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Schedule;
@@ -112,6 +113,22 @@ class NamespaceTest {
     NamespaceTable namespaces = fixture.getState().getNamespaces();
     assertThat(namespaces.isFormerJob(fixture.getJob("team/former"))).isTrue();
     assertThat(namespaces.isFormerJob(fixture.getJob("team/current"))).isFalse();
+  }
+
+  /** N1778: a forced stop kills every task of the job's name. */
+  @Test
+  void successorCannotForceTheStopOfAFormerJob() {
+    putJob(createSpec("team/web", 1, 100));
+    fixture.stopJob("team/web", true);
+    fixture.decideCommand(
+        Command.newBuilder().setDeleteNamespace(DeleteNamespace.newBuilder().setName("team")));
+    putNamespace(Namespace.newBuilder());
+    StopJob.Builder stop = StopJob.newBuilder().setName("team/web").setForce(true);
+
+    assertThat(fixture.decideCommand(Command.newBuilder().setStopJob(stop)).getCode())
+        .isEqualTo(Code.UNCHANGED);
+    assertThat(putJob(createSpec("team/web", 1, 100))).isEqualTo(Code.CONFLICT);
+    assertThat(fixture.getJob("team/web").record().getStopForced()).isFalse();
   }
 
   @Test

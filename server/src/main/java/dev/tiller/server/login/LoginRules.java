@@ -7,7 +7,9 @@ import dev.tiller.core.model.Token;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Decides what the claims of a verified JWT are granted. */
 public final class LoginRules {
@@ -61,13 +63,22 @@ public final class LoginRules {
   }
 
   /**
-   * A name that starts with "/" is a JSON pointer. An address that is not verified counts as
-   * absent.
+   * A name that starts with "/" is a JSON pointer. A claim that the JWT marks as not verified, as
+   * with "email_verified", counts as absent.
    */
   private static JsonNode getClaim(JsonNode claims, String name) {
-    return name.equals("email") && hasValue(claims.path("email_verified"), "false")
-        ? claims.path("email").path("")
-        : name.startsWith("/") ? claims.at(name) : claims.path(name);
+    JsonPointer pointer =
+        name.startsWith("/") ? JsonPointer.compile(name) : JsonPointer.empty().appendProperty(name);
+    JsonNode node = claims;
+    for (; !pointer.matches(); pointer = pointer.tail()) {
+      String property = pointer.getMatchingProperty();
+      JsonNode verified = node.path(property + "_verified");
+      if (!verified.isMissingNode() && !verified.asString("").equalsIgnoreCase("true")) {
+        return MissingNode.getInstance();
+      }
+      node = node.isArray() ? node.path(pointer.getMatchingIndex()) : node.path(property);
+    }
+    return node;
   }
 
   /** Returns the name of the person or program, for a token's name. */

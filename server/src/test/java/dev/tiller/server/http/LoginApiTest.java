@@ -51,6 +51,7 @@ class LoginApiTest {
         {"claims": {"groups": "staff"}, "role": "read", "namespaces": ["b"]},
         {"claims": {"groups": "a", "/git/ref": "main"}, "role": "deploy", "namespaces": ["a"]},
         {"claims": {"groups": "b"}, "role": "deploy", "namespaces": ["b"]},
+        {"claims": {"/email": "owner@example.com"}, "role": "admin"},
         {"claims": {"email": "root@example.com"}, "role": "admin"}]}
       """;
 
@@ -214,6 +215,42 @@ class LoginApiTest {
     assertThat(api.sendRequest("DELETE", "/v1/secrets/oidc?force=true", null).statusCode())
         .isEqualTo(200);
     api.cluster.execute(LoginApi.deleteProvider("confidential"));
+  }
+
+  @Test
+  void unverifiedAddressMatchesNoPointer() throws Exception {
+    JWTClaimsSet.Builder claims = createClaims().claim("email", "owner@example.com");
+    for (Object verified : List.of(false, "false", "False", 0)) {
+      assertThatThrownBy(() -> logIn(claims.claim("email_verified", verified)))
+          .hasMessageContaining("no rule");
+    }
+
+    assertThat(logIn(claims.claim("email_verified", true)).token().role())
+        .isEqualTo(TokenRole.ADMIN);
+  }
+
+  /** N1774: the deletion removes the namespace from the rules that the login has already read. */
+  @Test
+  void loginThatOverlapsTheDeletionOfItsNamespaceGetsNoToken() throws Exception {
+    String slowIssuer = issuer + "/slow";
+    assertThat(api.sendRequest("PUT", "/v1/namespaces/former", "{}").statusCode()).isEqualTo(200);
+    serveJson(
+        "/slow/.well-known/openid-configuration",
+        () -> {
+          var _ = api.sendRequest("DELETE", "/v1/namespaces/former", null);
+          return "{\"issuer\": \"%s\", \"jwks_uri\": \"%s/keys\"}".formatted(slowIssuer, issuer);
+        });
+    String provider = PROVIDER.replace("ISSUER", slowIssuer).replace("[\"b\"]", "[\"former\"]");
+    assertThat(api.sendRequest("PUT", "/v1/providers/slow", provider).statusCode()).isEqualTo(200);
+    String jwt =
+        signJwt(JWSAlgorithm.RS256, new RSASSASigner(key), createClaims("b").issuer(slowIssuer));
+
+    try {
+      assertThatThrownBy(() -> exchangeJwt("slow", jwt))
+          .hasMessageContaining("has changed during the login");
+    } finally {
+      var _ = api.sendRequest("DELETE", "/v1/providers/slow", null);
+    }
   }
 
   @Test

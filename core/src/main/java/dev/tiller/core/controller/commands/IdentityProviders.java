@@ -1,5 +1,6 @@
 package dev.tiller.core.controller.commands;
 
+import com.google.common.hash.Hashing;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
@@ -25,6 +26,10 @@ public final class IdentityProviders {
         .filter(provider -> provider.getName().equals(name))
         .findAny()
         .orElse(null);
+  }
+
+  public static long hashProvider(IdentityProvider provider) {
+    return Hashing.sha256().hashBytes(provider.toByteArray()).asLong();
   }
 
   /** The provider's tokens stay valid, so that a new rule signs nobody out. */

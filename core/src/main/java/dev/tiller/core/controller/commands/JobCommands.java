@@ -43,6 +43,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobLinks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.RouteClaims;
 import java.util.List;
@@ -156,6 +157,7 @@ public final class JobCommands {
         || result.getCode() == Code.CONFLICT
         || job == null
         || job.record().getStopForced()
+        || proposed.getState().getNamespaces().isFormerJob(job)
         || job.getSummary().getLiveSlotCount() == 0) {
       return result;
     }
@@ -450,6 +452,15 @@ public final class JobCommands {
           spec.getName(),
           spec.getCount(),
           JobSpecs.MAX_GANG_SIZE);
+    }
+    JobState former = proposed.getState().findJob(spec.getName());
+    if (former != null
+        && JobLinks.isBeingPurged(former)
+        && proposed.getState().getNamespaces().isFormerJob(former)) {
+      return Results.createError(
+          Code.CONFLICT,
+          "job=%s of a deleted namespace of that name is still stopping; wait, or use another name",
+          spec.getName());
     }
     String problem = job == null ? null : TypeChanges.findProblem(job, spec);
     if (problem == null) {

@@ -5,6 +5,8 @@ import com.google.common.collect.Iterables;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.IdentityProvider;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.RevokeToken;
@@ -32,13 +34,20 @@ public final class TokenCommands {
   private TokenCommands() {}
 
   /** Also deletes tokens that have expired. */
-  public static CommandResult putToken(ProposedState proposed, Token token) {
+  public static CommandResult putToken(ProposedState proposed, Command command) {
+    Token token = command.getPutToken();
     ClusterState state = proposed.getState();
     Transaction.Builder transaction = Transaction.newBuilder();
     boolean isLogin = !token.getProviderName().isEmpty();
-    if (isLogin && IdentityProviders.findProvider(state, token.getProviderName()) == null) {
+    IdentityProvider provider = IdentityProviders.findProvider(state, token.getProviderName());
+    if (isLogin && provider == null) {
       return Results.createError(
           Code.NOT_FOUND, "provider=%s does not exist", token.getProviderName());
+    } else if (provider != null
+        && command.hasProviderHash()
+        && command.getProviderHash() != IdentityProviders.hashProvider(provider)) {
+      return Results.createError(
+          Code.CONFLICT, "provider=%s has changed during the login; log in again", provider.getName());
     }
     int tokenCount = 0;
     List<Token> tokensOfSubject = new ArrayList<>();
