@@ -21,6 +21,6 @@ The manual advised `secrets` for such values, but whoever rotates a password doe
 
 Only the last was built. A placeholder outside a value is replaced as text, so one secret can still hold a whole env file. One in a comment is removed, since a key of several lines would end the comment.
 
-**Limit.** Addresses and the fields of exported jobs are still inserted as text.
+**Limit.** Addresses and the fields of exported jobs are inserted as text, [which is safe](bug-U22-shared-limit-of-a-proxy-file.md).
 
 **Tests.** `EnvTemplateTest` failed for 6 of its 7 secrets.

@@ -38,5 +38,4 @@ For templates we considered `{{tags.KEY}}` with a safe alphabet. A safe value ca
 ## Not done
 
 - Traefik's TCP and UDP routers: a `HostSNI` router takes precedence over HTTP routers on its entry point, so it would need claims across both.
-- The 1 MiB of a rendered file is shared by all teams.
 - Routes follow a job's current version, so a canary cannot have a route of its own.

@@ -7,6 +7,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.tiller.client.model.ExportedService;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.model.EnvFile;
 import dev.tiller.core.model.InlineFile;
@@ -40,6 +41,9 @@ final class InputRenderer {
   private static final int SMALL_STEP_COUNT = 5_000;
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_STEP_COUNT = 1_000_000;
+
+  /** A file that is too large with this much of each namespace's exports fails to render. */
+  private static final int MIN_EXPORT_SHARE_BYTES = 60_000;
 
   /**
    * @param digest equal for equal inputs
@@ -79,7 +83,22 @@ final class InputRenderer {
     if (small && files.stream().mapToInt(InlineFile::getSerializedSize).sum() > SMALL_BYTES) {
       return null;
     }
-    var run = new Run(state, namespace, small, nowNanos);
+    long shareBytes = Long.MAX_VALUE;
+    while (true) {
+      var run = new Run(state, namespace, small, nowNanos, shareBytes);
+      addParts(run, task, files, identity);
+      if (small && run.isExceeded()) {
+        return null;
+      }
+      shareBytes = Math.min(MAX_BYTES, shareBytes) * 2 / 3;
+      if (!run.isExceeded() || !run.listsExports || shareBytes < MIN_EXPORT_SHARE_BYTES) {
+        return run.buildRendering();
+      }
+    }
+  }
+
+  private static void addParts(
+      Run run, TaskTemplate task, List<InlineFile> files, TaskIdentity identity) {
     for (InlineFile file : files) {
       if (file.hasIdentity()) {
         run.addPart("identity " + file.getPath(), () -> run.addIdentity(file, identity));
@@ -93,7 +112,6 @@ final class InputRenderer {
     if (!task.getRegistrySecret().isEmpty()) {
       run.addPart("registry_secret", () -> run.addRegistryAuth(task.getRegistrySecret()));
     }
-    return small && run.isExceeded() ? null : run.buildRendering();
   }
 
   private static Map<String, Object> toValues(TaskAddress address, boolean marksTaskId) {
@@ -121,10 +139,13 @@ final class InputRenderer {
     private final Map<String, ByteString> templateSecrets = new LinkedHashMap<>();
     private final TaskInputs.Builder inputs = TaskInputs.newBuilder();
     private final Hasher digest = Hashing.sha256().newHasher();
+    private final long exportShareBytes;
+    private boolean listsExports;
     private boolean awaitsKey;
     private long secretsUpdatedAtMs;
 
-    Run(ClusterState state, String namespace, boolean small, long nowNanos) {
+    Run(ClusterState state, String namespace, boolean small, long nowNanos, long exportShareBytes) {
+      this.exportShareBytes = exportShareBytes;
       this.state = state;
       this.namespace = namespace;
       this.nowNanos = nowNanos;
@@ -168,8 +189,14 @@ final class InputRenderer {
       }
       if (!template.getExportSections().isEmpty()) {
         sources.addExports();
+        listsExports = true;
+        List<ExportedService> exported = exports.getServices(state, namespace, nowNanos);
         values.putAll(
-            ExportValues.createValues(template, exports.getServices(state, namespace, nowNanos)));
+            ExportValues.createValues(
+                template,
+                exportShareBytes == Long.MAX_VALUE
+                    ? exported
+                    : ExportShares.limitNamespaces(exported, exportShareBytes)));
       }
       boolean restarts = file.getOnChange().equals(FileTemplate.RESTART_ACTION);
       FileVariance.Builder variance = FileVariance.newBuilder();

@@ -6,9 +6,9 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Command;
-import dev.tiller.core.model.IdentityProvider;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.IdentityProvider;
 import dev.tiller.core.model.RevokeToken;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
@@ -47,7 +47,9 @@ public final class TokenCommands {
         && command.hasProviderHash()
         && command.getProviderHash() != IdentityProviders.hashProvider(provider)) {
       return Results.createError(
-          Code.CONFLICT, "provider=%s has changed during the login; log in again", provider.getName());
+          Code.CONFLICT,
+          "provider=%s has changed during the login; log in again",
+          provider.getName());
     }
     int tokenCount = 0;
     List<Token> tokensOfSubject = new ArrayList<>();

@@ -172,7 +172,10 @@ public final class LoginEndpoints {
         .setSubject(Secrets.hashSecret(claims.path("sub").asString()))
         .setCreatedAtMs(nowMillis)
         .setExpiresAtMs(nowMillis + provider.getTokenTtlMs());
-    Command.Builder command = Command.newBuilder().setPutToken(token).setProviderHash(IdentityProviders.hashProvider(provider));
+    Command.Builder command =
+        Command.newBuilder()
+            .setPutToken(token)
+            .setProviderHash(IdentityProviders.hashProvider(provider));
     command.setAudit(
         AuditRecords.describeCommand(command.build(), "", "")
             .setAction("login")
