@@ -53,7 +53,11 @@ for image; do
       ln -s /etc/image-users "$root/etc/passwd"
       options+=(--config.entrypoint= --config.cmd=pwd --config.workingdir=srv)
       ;;
-    links) ln -s "$directory" "$root/outside" && ln -s ../../../../../../../../../srv "$root/etc/up" ;;
+    links)
+      ln -s "$directory" "$root/outside"
+      ln -s ../../../../../../../../../srv "$root/etc/up"
+      ln -s /var/lib/app/data "$root/data"
+      ;;
     shell-entrypoint) options+=(--config.entrypoint={sh,-c}) ;;
     groups) echo ssl:x:103:app >>"$root/etc/group" ;;
     declared-volumes) options+=(--config.volume={/data,/var/lib/db/,/../../outside,/etc,/tmp}) ;;

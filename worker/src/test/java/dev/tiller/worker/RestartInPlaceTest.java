@@ -1,5 +1,7 @@
 package dev.tiller.worker;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.tiller.core.model.VolumeMount;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.Launches.setLease;
 import static dev.tiller.worker.TestGateway.waitUntil;
@@ -55,6 +57,32 @@ final class RestartInPlaceTest {
 
       worker.listSleepProcesses().getFirst().destroyForcibly();
       assertThat(worker.gateway.waitForEnd(1).getStopReason()).isEqualTo(StopReason.FAILED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"job.1", "job.1/d"})
+  void restartDoesNotCreateAMissingVolumeAgain(String missingPath) throws Exception {
+    TaskLaunch.Builder launch =
+        setLease(createLaunch(1, "sleep", "1000"), 300_000)
+            .setVolumeId(1)
+            .setRestart(RestartPolicy.newBuilder().setMaxDelayMs(60_000).setMaxAttempts(2));
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+    try (var worker = new TestWorker(User.ORDINARY, directory, false)) {
+      worker.gateway.launchTask(launch);
+      worker.gateway.waitForReport(1, TaskReport::getHealthy);
+      Path missing = worker.dataDirectory.resolve("volumes").resolve(missingPath);
+
+      worker.gateway.setCutOff(true);
+      Files.move(missing, directory.resolve("moved"));
+      worker.listSleepProcesses().getFirst().destroyForcibly();
+      Path log = worker.dataDirectory.resolve("tasks/1/logs/stderr.0");
+      waitUntil("the restart", () -> log.toFile().length() > 0);
+      worker.gateway.setCutOff(false);
+
+      assertThat(worker.gateway.waitForEnd(1).getDetail())
+          .isEqualTo("the directory volumes/%s of the slot's volume has disappeared", missingPath);
+      assertThat(missing).doesNotExist();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor;
 
+import java.util.Objects;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tiller.protocol.tls.PrivateFiles;
@@ -56,6 +57,25 @@ public final class Directories {
       }
     }
     return directory;
+  }
+
+  /**
+   * Creates the file or directory {@code mountPoint} below {@code base}, and follows no link. It
+   * replaces an empty one of the other type, which an earlier stage of the task may have needed.
+   */
+  public static void createMountPoint(Path base, Path mountPoint, boolean isFile)
+      throws IOException {
+    createBelow(base, Objects.requireNonNull(mountPoint.getParent()));
+    if (isFile
+        ? Files.isDirectory(mountPoint, NOFOLLOW_LINKS)
+        : Files.isRegularFile(mountPoint, NOFOLLOW_LINKS) && Files.size(mountPoint) == 0) {
+      Files.delete(mountPoint);
+    }
+    if (!isFile) {
+      createBelow(base, mountPoint);
+    } else if (!Files.isRegularFile(mountPoint, NOFOLLOW_LINKS)) {
+      Files.createFile(mountPoint);
+    }
   }
 
   /** Unlike a recursive walk, rm handles any depth and paths of any length. */

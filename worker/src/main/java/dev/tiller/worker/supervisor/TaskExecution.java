@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.worker.supervisor.exec.ExecLauncher;
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -81,8 +83,10 @@ public final class TaskExecution implements TaskProcess {
   /** Whether a stop signal preceded the exit of {@link #signalTarget}. */
   private volatile boolean interrupted;
 
-  /** Creates the sandboxes. It may still block after the task's end has been reported. */
-  private volatile @Nullable CompletableFuture<Prepared> setup;
+  /** Creates the latest stage. It may still block after the task's end has been reported. */
+  private volatile CompletableFuture<?> setup = CompletableFuture.completedFuture(true);
+
+  private volatile @Nullable ExecLauncher launcher;
 
   /** What the task holds of the {@link ProcessBudget}. Used by one thread at a time. */
   private int reservedProcessCount;
@@ -201,13 +205,11 @@ public final class TaskExecution implements TaskProcess {
 
   private TaskExit runCommands() {
     try {
-      Prepared prepared = prepareSteps();
-      CommandProcess main = prepared.steps().getLast().process();
-      return runSteps(prepared, new TaskSidecars(main, classifier, failure::complete));
+      return runStages(prepareSteps());
     } catch (CancellationException e) {
-      return new TaskExit(StopReason.NONE, 0, "");
+      return failure.getNow(new TaskExit(StopReason.NONE, 0, ""));
     } catch (IOException | RuntimeException e) {
-      return new TaskExit(StopReason.START_FAILED, 0, describeMaskedError(e));
+      return failure.getNow(new TaskExit(StopReason.START_FAILED, 0, describeMaskedError(e)));
     }
   }
 
@@ -223,11 +225,9 @@ public final class TaskExecution implements TaskProcess {
     // Artifacts are unpacked by one further command.
     releaseProcesses(Math.max(0, downloadCount - 1));
     services.hostVolumeProbes().waitForVolumes(task, progress, cancellation);
-    Prepared prepared = waitForSetup(commands);
-    prepared.steps().forEach(step -> services.hiddenPaths().addWaitingCommand(task, step));
+    Prepared prepared = waitForSetup(() -> createFirstStage(commands));
     services.usageMonitor().addTask(task, new UsageReader(cgroup, processes::listInitPids));
     memoryMonitor.startPolling(services.blockingExecutor());
-    healthProbe = new HealthProbe(task, prepared.launcher(), services);
     fileUpdates.startUpdating(prepared.files());
     diskLimit.startMeasuring();
     var _ =
@@ -252,21 +252,25 @@ public final class TaskExecution implements TaskProcess {
     return prepared;
   }
 
+  private Prepared createFirstStage(List<TaskCommand> commands) throws IOException {
+    if (task.launch().getUsesImageStopSignal()) {
+      imageStopSignal =
+          new ImageConfiguration(downloads.getImageDirectory(task.getTemplate().getImage()))
+              .findStopSignal();
+    }
+    return processes.createProcesses(
+        commands, downloads, services.downloadCache(), services.unpackerRuntime());
+  }
+
   /** Gives up on a setup that blocks, which cannot start a command by itself. */
-  private Prepared waitForSetup(List<TaskCommand> commands) throws IOException {
+  private <T> T waitForSetup(Callable<T> stageCreator) throws IOException {
     var finished = new CompletableFuture<Boolean>();
-    Callable<Prepared> start =
+    Callable<T> start =
         () -> {
           var _ = finished.completeOnTimeout(false, SETUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-          if (task.launch().getUsesImageStopSignal()) {
-            imageStopSignal =
-                new ImageConfiguration(downloads.getImageDirectory(task.getTemplate().getImage()))
-                    .findStopSignal();
-          }
-          return processes.createProcesses(
-              commands, downloads, services.downloadCache(), services.unpackerRuntime());
+          return stageCreator.call();
         };
-    CompletableFuture<Prepared> result = services.startQueue().submitStart(start, cancellation);
+    CompletableFuture<T> result = services.startQueue().submitStart(start, cancellation);
     setup = result;
     var _ = CompletableFuture.anyOf(result, cancellation).handle((_, _) -> finished.complete(true));
     if (!finished.join()) {
@@ -288,31 +292,45 @@ public final class TaskExecution implements TaskProcess {
     return Namespaces.getNamespace(task.launch().getJobName());
   }
 
-  private TaskExit runSteps(Prepared prepared, TaskSidecars sidecars) throws IOException {
-    for (Step step : prepared.steps().subList(0, prepared.steps().size() - 1)) {
+  private TaskExit runStages(Prepared prepared) throws IOException {
+    List<Step> stage = prepared.firstStage();
+    while (stage.getLast().command().role() != Role.MAIN) {
+      Step step = stage.getLast();
       if (step.command().role() == Role.INIT) {
         runOnLoop(() -> listener.onInitCommandStarted(step.command().name()));
       }
-      if (step.command().role() != Role.SIDECAR) {
-        allowStart(step);
-      } else if (startProgram(step)) {
-        sidecars.addSidecar(step);
-        continue;
-      }
-      TaskExit exit = waitForExit(step, sidecars);
+      allowStart(step);
+      TaskExit exit = waitForExit(step, UnaryOperator.identity());
       if (exit.reason() != StopReason.COMPLETED) {
         stopStep(step);
         return exit;
       }
+      stage = waitForSetup(() -> processes.createNextStage(prepared.network()));
     }
-    Step main = prepared.steps().getLast();
+    return runLastStage(prepared, stage);
+  }
+
+  private TaskExit runLastStage(Prepared prepared, List<Step> stage) throws IOException {
+    Step main = stage.getLast();
+    var mainLauncher = new ExecLauncher(task, main, prepared.main(), cgroup);
+    launcher = mainLauncher;
+    healthProbe = new HealthProbe(task, mainLauncher, services);
+    var sidecars = new TaskSidecars(main.process(), classifier, failure::complete);
+    for (Step sidecar : stage.subList(0, stage.size() - 1)) {
+      if (!startProgram(sidecar)) {
+        TaskExit exit = waitForExit(sidecar, UnaryOperator.identity());
+        stopStep(sidecar);
+        return exit;
+      }
+      sidecars.addSidecar(sidecar);
+    }
     fileUpdates.applyEarlyUpdates(prepared.files());
     if (startProgram(main)) {
       fileUpdates.recordStart(main.process());
-      services.execSessions().addTask(task.getId(), prepared.launcher());
+      services.execSessions().addTask(task.getId(), mainLauncher);
       runOnLoop(listener::onStarted);
     }
-    TaskExit exit = waitForExit(main, sidecars);
+    TaskExit exit = waitForExit(main, own -> interrupted ? own : sidecars.decideResult(own));
     runOnLoop(() -> listener.onResult(exit.reason(), exit.exitCode(), exit.detail()));
     stopStep(main);
     sidecars.listProcesses().forEach(process -> process.sendSignal("SIGTERM"));
@@ -337,16 +355,14 @@ public final class TaskExecution implements TaskProcess {
   }
 
   /** Returns early if another part of the task fails first. */
-  private TaskExit waitForExit(Step step, TaskSidecars sidecars) {
+  private TaskExit waitForExit(Step step, UnaryOperator<TaskExit> resultDecider) {
     CompletableFuture.anyOf(step.process().whenExited(), failure).join();
     if (!failure.isDone() && !diskLimit.whenExceeded().isDone()) {
       TaskExit exit = classifier.classifyExit(step);
       if (step.process().isEndedByKill(exit.exitCode())) {
         return new TaskExit(StopReason.NONE, exit.exitCode(), "");
       }
-      if (step.command().role() == Role.MAIN && !interrupted) {
-        exit = sidecars.decideResult(exit);
-      }
+      exit = resultDecider.apply(exit);
       diskLimit.checkUsage();
       if (!diskLimit.whenExceeded().isDone()) {
         return exit;
@@ -371,11 +387,9 @@ public final class TaskExecution implements TaskProcess {
 
   /** Blocks on the disk. */
   private void releaseResources(TaskExit exit) {
-    if (setup != null) {
-      Optional<Prepared> prepared = setup.handle((result, _) -> Optional.ofNullable(result)).join();
-      processes.waitForExits();
-      prepared.ifPresent(result -> result.launcher().waitForExits());
-    }
+    setup.handle((_, _) -> true).join();
+    processes.waitForExits();
+    Optional.ofNullable(launcher).ifPresent(ExecLauncher::waitForExits);
     memoryMonitor.stopPolling(/* isReported= */ exit.reason() == StopReason.OUT_OF_MEMORY);
     try {
       logs.close();

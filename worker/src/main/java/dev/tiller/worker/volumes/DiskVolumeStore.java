@@ -1,5 +1,6 @@
 package dev.tiller.worker.volumes;
 
+import dev.tiller.worker.supervisor.volumes.VolumeDirectory;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.HeldVolume;

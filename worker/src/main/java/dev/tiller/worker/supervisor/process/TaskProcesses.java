@@ -1,12 +1,13 @@
 package dev.tiller.worker.supervisor.process;
 
+import static java.util.Objects.requireNonNull;
+import java.util.SequencedMap;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.TaskFiles;
 import dev.tiller.worker.supervisor.artifacts.DownloadCache;
 import dev.tiller.worker.supervisor.artifacts.TaskArtifacts;
 import dev.tiller.worker.supervisor.artifacts.TaskDownloads;
 import dev.tiller.worker.supervisor.artifacts.UnpackerRuntime;
-import dev.tiller.worker.supervisor.exec.ExecLauncher;
 import dev.tiller.worker.supervisor.logs.TaskLogs;
 import dev.tiller.worker.supervisor.logs.TaskSecrets;
 import dev.tiller.worker.supervisor.process.TaskCommand.Role;
@@ -27,22 +28,27 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the sandboxes of all of a task's commands before the first one runs, so that no command
- * can change a path on which another's mount is about to be made.
+ * Creates the sandboxes of a task's commands in stages, each while none of its commands runs. So no
+ * command can change a path between its check and its mount, and each gets the files that the
+ * earlier stages have left. The unpacker and each init command are a stage of their own.
  */
 public final class TaskProcesses {
   /** A command that waits for its start. */
   public record Step(TaskCommand command, CommandProcess process) {}
 
-  /** {@code steps} are in the order of their starts. {@code network} holds the task's namespace. */
+  /** {@code network} holds the task's namespace. */
   public record Prepared(
-      List<Step> steps, @Nullable CommandProcess network, TaskFiles files, ExecLauncher launcher) {}
+      List<Step> firstStage, @Nullable CommandProcess network, TaskFiles files, Sandbox main) {}
 
   private final TaskContext task;
   private final TaskCgroup cgroup;
   private final TaskLogs logs;
   private final TaskSecrets secrets;
   private final List<CommandProcess> processes = new CopyOnWriteArrayList<>();
+
+  /** The commands without a process, in the order of their starts. Used by one setup at a time. */
+  private final SequencedMap<TaskCommand, Sandbox> pendingSandboxes = new LinkedHashMap<>();
+
   private volatile boolean killed;
 
   public TaskProcesses(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
@@ -59,11 +65,10 @@ public final class TaskProcesses {
       DownloadCache cache,
       UnpackerRuntime unpacker)
       throws IOException {
-    Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
     for (TaskCommand command : commands) {
-      sandboxes.put(command, createSandbox(command, downloads));
+      pendingSandboxes.put(command, createSandbox(command, downloads));
     }
-    Sandbox mainSandbox = List.copyOf(sandboxes.values()).getLast();
+    Sandbox mainSandbox = pendingSandboxes.sequencedValues().getLast();
     var files = new TaskFiles(task, mainSandbox.getHostIds());
     createDirectories(files, mainSandbox);
     cgroup.create(
@@ -73,21 +78,30 @@ public final class TaskProcesses {
         task.countRuntimeThreads());
     CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
 
-    List<Step> steps = new ArrayList<>();
     // Once the step exists, its mounts keep the pinned files.
     try (DownloadCache.Pin pin = cache.createPin()) {
       var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, pin, unpacker);
       if (unpacking != null) {
         var sandbox =
             new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
-        steps.add(createStep(unpacking.command(), sandbox, null));
+        Step step = createStep(unpacking.command(), sandbox, null);
+        return new Prepared(List.of(step), network, files, mainSandbox);
       }
     }
-    for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
-      steps.add(createStep(entry.getKey(), entry.getValue(), network));
-    }
-    return new Prepared(
-        steps, network, files, new ExecLauncher(task, steps.getLast(), mainSandbox, cgroup));
+    return new Prepared(createNextStage(network), network, files, mainSandbox);
+  }
+
+  /**
+   * Returns one init command, or the sidecars followed by the main command. The previous stage must
+   * have exited. Blocks on the disk and on the task's volumes.
+   */
+  public List<Step> createNextStage(@Nullable CommandProcess network) throws IOException {
+    List<Step> steps = new ArrayList<>();
+    do {
+      Map.Entry<TaskCommand, Sandbox> next = requireNonNull(pendingSandboxes.pollFirstEntry());
+      steps.add(createStep(next.getKey(), next.getValue(), network));
+    } while (steps.getLast().command().role() == Role.SIDECAR);
+    return steps;
   }
 
   /** Also kills those that are created later. */

@@ -49,7 +49,7 @@ public final class ContainerMounts {
     return unpacked;
   }
 
-  /** Creates the archives' directories, which are mounted before any command runs. */
+  /** Creates the archives' directories, before the work directory passes to the task's user. */
   public static void createDirectories(TaskContext task) throws IOException {
     for (Artifact artifact : listUnpackedArtifacts(task)) {
       if (!task.getTemplate().getArtifactsList().contains(artifact)) {
@@ -77,8 +77,10 @@ public final class ContainerMounts {
         Path file = Files.setAttribute(downloads.getArtifactFile(artifact), "unix:mode", 0755);
         mounts.add(new Volume(file, target, true));
       } else {
+        // An earlier stage of the task may have replaced the directory with a link.
+        Path source = task.getWorkDirectory().resolve(getArchivePath(index));
         mounts.add(
-            new Volume(task.getWorkDirectory().resolve(getArchivePath(index)), target, false));
+            new Volume(Directories.createBelow(task.getWorkDirectory(), source), target, false));
       }
     }
     return mounts;

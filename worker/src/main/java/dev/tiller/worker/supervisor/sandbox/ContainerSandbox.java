@@ -70,6 +70,7 @@ public final class ContainerSandbox implements Sandbox {
   private final Path directory;
   private final Path bundle;
   private final ContainerDevices devices;
+  private final ContainerLayout layout;
   private final MountTable table = new MountTable();
   private final ObjectNode config = JsonMapper.shared().createObjectNode();
 
@@ -79,6 +80,7 @@ public final class ContainerSandbox implements Sandbox {
     this.command = command;
     this.downloads = downloads;
     this.imageDirectory = downloads.getImageDirectory(command.image());
+    this.layout = new ContainerLayout(imageDirectory.resolve("rootfs"));
     this.directory = task.getSandboxDirectory(command);
     this.bundle = directory.resolve("bundle");
     this.runtime = Programs.requireProgram(task.settings(), "runc");
@@ -311,11 +313,11 @@ public final class ContainerSandbox implements Sandbox {
   private void addMounts() throws IOException {
     // This becomes mounts/0.
     addBind(Path.of("/sys"), Path.of("/sys"), true);
-    addMount("proc", "proc", "/proc", "nosuid", "nodev", "noexec");
-    addMount("tmpfs", "tmpfs", "/dev", "nosuid", "mode=755", "size=64m");
-    addMount("devpts", "devpts", "/dev/pts", "nosuid", "newinstance", "ptmxmode=666", "mode=620");
-    addMount("tmpfs", "shm", "/dev/shm", "nosuid", "nodev", "mode=1777");
-    addMount("mqueue", "mqueue", "/dev/mqueue", "nosuid", "nodev", "noexec");
+    addFileSystem("proc", "proc", "/proc", "nosuid", "nodev", "noexec");
+    addFileSystem("tmpfs", "tmpfs", "/dev", "nosuid", "mode=755", "size=64m");
+    addFileSystem("devpts", "devpts", "/dev/pts", "nosuid", "newinstance", "ptmxmode=666", "mode=620");
+    addFileSystem("tmpfs", "shm", "/dev/shm", "nosuid", "nodev", "mode=1777");
+    addFileSystem("mqueue", "mqueue", "/dev/mqueue", "nosuid", "nodev", "noexec");
     Path cgroup = new TaskCgroup(task.settings().getCgroups(), task.getId()).findUnifiedDirectory();
     if (cgroup != null) {
       // Programs find their limits at the root of the hierarchy, or by /proc/self/cgroup.
@@ -328,16 +330,7 @@ public final class ContainerSandbox implements Sandbox {
       }
     }
     addBind(task.getWorkDirectory(), TASK_DIRECTORY, false);
-    List<Volume> volumes = new ArrayList<>(TaskVolumes.listVolumes(task, command));
-    volumes.addAll(ContainerMounts.listMounts(task, downloads));
-    volumes.addAll(devices.listMounts());
-    // A mount covers those before it. A link can lead a file's path into any directory.
-    volumes.sort(
-        Comparator.comparing((Volume volume) -> !Files.isDirectory(volume.source()))
-            .thenComparingInt(volume -> TASK_DIRECTORY.resolve(volume.path()).getNameCount()));
-    for (Volume volume : volumes) {
-      table.addVolume(volume, stageMount(volume.source(), TASK_DIRECTORY.resolve(volume.path())));
-    }
+    addVolumes();
     for (var node : devices.listNodes().entrySet()) {
       DeviceNodes.Source source =
           DeviceNodes.prepareNode(task, node.getValue(), directory, hostIds);
@@ -345,7 +338,33 @@ public final class ContainerSandbox implements Sandbox {
     }
   }
 
+  private void addVolumes() throws IOException {
+    List<Volume> jobVolumes = new ArrayList<>();
+    for (Volume volume : TaskVolumes.listVolumes(task, command)) {
+      Path path = TASK_DIRECTORY.resolve(volume.path());
+      if (path.startsWith(TASK_DIRECTORY) && !path.equals(TASK_DIRECTORY)) {
+        Path mountPoint = task.getWorkDirectory().resolve(TASK_DIRECTORY.relativize(path));
+        Directories.createMountPoint(
+            task.getWorkDirectory(), mountPoint, !Files.isDirectory(volume.source()));
+      }
+      jobVolumes.add(volume.withPath(path));
+    }
+    List<Volume> volumes = new ArrayList<>(jobVolumes);
+    volumes.addAll(ContainerMounts.listMounts(task, downloads));
+    volumes.addAll(devices.listMounts());
+    for (Volume volume : layout.addVolumes(volumes, jobVolumes)) {
+      table.addVolume(volume, stageMount(volume.source(), volume.path()));
+    }
+  }
+
+  private void addFileSystem(String type, String source, String target, String... options)
+      throws IOException {
+    layout.addMount(null, Path.of(target));
+    addMount(type, source, target, options);
+  }
+
   private void addBind(Path source, Path target, boolean readOnly) throws IOException {
+    layout.addMount(source, target);
     table.addBind(source, stageMount(source, target), readOnly);
   }
 

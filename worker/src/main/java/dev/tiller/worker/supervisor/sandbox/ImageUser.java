@@ -23,7 +23,6 @@ import java.util.Optional;
  */
 record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirectory) {
   private static final int MAX_FILE_BYTES = 1 << 20;
-  private static final int MAX_LINK_COUNT = 40;
 
   // The fields of both files.
   private static final int NAME_INDEX = 0;
@@ -99,8 +98,8 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
 
   /** Omits comments and lines without an id. A missing file has no entries. */
   private static List<List<String>> readEntries(Path rootfs, String name) throws IOException {
-    Path file = resolveInImage(rootfs, Path.of(name));
-    if (!Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+    Path file = new ContainerLayout(rootfs).findSource(Path.of("/", name));
+    if (file == null || !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
       return List.of();
     }
     try (InputStream input = Files.newInputStream(file)) {
@@ -112,30 +111,5 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
               fields -> fields.size() > ID_INDEX && Longs.tryParse(fields.get(ID_INDEX)) != null)
           .toList();
     }
-  }
-
-  /** Follows links as if {@code rootfs}, which no task can change, were the root directory. */
-  private static Path resolveInImage(Path rootfs, Path path) throws IOException {
-    Deque<Path> components = new ArrayDeque<>(Lists.newArrayList(path));
-    Path resolved = rootfs;
-    int linkCount = 0;
-    while (!components.isEmpty()) {
-      Path next = resolved.resolve(components.removeFirst());
-      if (next.endsWith("..")) {
-        resolved = resolved.equals(rootfs) ? rootfs : requireNonNull(resolved.getParent());
-      } else if (Files.isSymbolicLink(next)) {
-        if (++linkCount > MAX_LINK_COUNT) {
-          throw new IOException(
-              "the image's /%s has too many levels of symbolic links".formatted(path));
-        }
-        // Unlike the link's own bytes, the parsed text has no trailing or repeated slashes.
-        Path target = Path.of(Files.readSymbolicLink(next).toString());
-        Lists.newArrayList(target).reversed().forEach(components::addFirst);
-        resolved = target.isAbsolute() ? rootfs : resolved;
-      } else if (!next.endsWith(".")) {
-        resolved = next;
-      }
-    }
-    return resolved;
   }
 }

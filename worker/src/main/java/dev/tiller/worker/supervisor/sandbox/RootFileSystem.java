@@ -125,7 +125,7 @@ final class RootFileSystem {
                 || (mount instanceof HostPath host && !Files.isDirectory(host.source()))
                 || (mount instanceof Volume volume
                     && !Files.isDirectory(volume.definition().source()));
-        createMountPoint(source, parent.getKey().relativize(path), isFile);
+        Directories.createMountPoint(source, source.resolve(parent.getKey().relativize(path)), isFile);
       } else if (parent != null && parent.getValue() instanceof FileSystem) {
         table.addFileSystem("tmpfs", resolveTarget(path), "X-mount.mkdir");
       }
@@ -166,15 +166,5 @@ final class RootFileSystem {
       }
     }
     return null;
-  }
-
-  private static void createMountPoint(Path directory, Path relativePath, boolean isFile)
-      throws IOException {
-    Path mountPoint = directory.resolve(relativePath);
-    Directories.createBelow(
-        directory, isFile ? Objects.requireNonNull(mountPoint.getParent()) : mountPoint);
-    if (isFile && !Files.exists(mountPoint, NOFOLLOW_LINKS)) {
-      Files.createFile(mountPoint);
-    }
   }
 }

@@ -100,6 +100,13 @@ public final class TaskVolumes {
         volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly()));
       }
       if (!mount.getSubPath().isEmpty()) {
+        if (command.role() == TaskCommand.Role.ARTIFACT
+            && volumes.getLast().readOnly()
+            && !Files.exists(volumes.getLast().source().resolve(mount.getSubPath()))) {
+          // The unpacker may create it through another mount of the volume.
+          volumes.removeLast();
+          continue;
+        }
         volumes.add(selectSubPath(task, mount, volumes.removeLast(), findsHiddenPaths));
       }
       if (command.image().isEmpty() && !path.equals(normalizedPath)) {
@@ -128,9 +135,15 @@ public final class TaskVolumes {
    * Creates the slot's volumes that do not exist yet, and gives them to the user of {@code main}.
    */
   public static void createSlotVolumes(TaskContext task, Sandbox main) throws IOException {
-    // The agent has checked it, but a download may have taken long since.
-    if (task.launch().getVolumeCreated() && !Files.isDirectory(getSlotDirectory(task))) {
-      throw new IOException("the directory of the slot's volume has disappeared");
+    // The agent checks before a download, which may take long, and not for a restart in place.
+    Path missing =
+        task.getTemplate().getVolumesList().stream().anyMatch(VolumeMount::hasName)
+            ? VolumeDirectory.findMissingPath(task.directory(), task.launch())
+            : null;
+    if (missing != null) {
+      throw new IOException(
+          "the directory %s of the slot's volume has disappeared"
+              .formatted(task.directory().root().relativize(missing)));
     }
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
       if (mount.hasName()) {

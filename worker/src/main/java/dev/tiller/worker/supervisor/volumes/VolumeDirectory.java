@@ -1,4 +1,4 @@
-package dev.tiller.worker.volumes;
+package dev.tiller.worker.supervisor.volumes;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * The directory of one slot's volumes: a manifest, and a subdirectory for each named volume. One of
  * version 0.2.0 has no manifest.
  */
-record VolumeDirectory(Path path, String jobName, long id) {
+public record VolumeDirectory(Path path, String jobName, long id) {
   private static final Logger logger = LoggerFactory.getLogger(VolumeDirectory.class);
   private static final Pattern NAME = Pattern.compile("(.+)\\.([1-9]\\d{0,17})");
   private static final int FORMAT_VERSION = 1;
@@ -42,12 +42,12 @@ record VolumeDirectory(Path path, String jobName, long id) {
   /** No named volume can start with a dot. */
   private static final String FILE_NAME = ".manifest";
 
-  static VolumeDirectory of(WorkerDirectory worker, String jobName, long id) {
+  public static VolumeDirectory of(WorkerDirectory worker, String jobName, long id) {
     return new VolumeDirectory(worker.getSlotVolumesDirectory(jobName, id), jobName, id);
   }
 
   /** Returns null unless {@code path} has the name of a volume's directory. */
-  static @Nullable VolumeDirectory parse(Path path) throws IOException {
+  public static @Nullable VolumeDirectory parse(Path path) throws IOException {
     Matcher name = NAME.matcher(path.getFileName().toString());
     if (!name.matches()) {
       return null;
@@ -62,7 +62,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
   }
 
   /** Returns the id in the name of {@code path}, which it does not access. */
-  static OptionalLong parseId(Path path) {
+  public static OptionalLong parseId(Path path) {
     Matcher name = NAME.matcher(path.getFileName().toString());
     return name.matches() ? OptionalLong.of(Long.parseLong(name.group(2))) : OptionalLong.empty();
   }
@@ -73,7 +73,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
   }
 
   /** Returns null if the directory is absent or empty. Records new names in the manifest. */
-  @Nullable HeldVolume scanDirectory() throws IOException {
+  public @Nullable HeldVolume scanDirectory() throws IOException {
     SortedSet<String> presentNames = listNames();
     VolumeFile file = readFile();
     if (file == null) {
@@ -91,7 +91,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
   }
 
   /** Creates the directory if the launch allows it. Returns a path that is missing, or null. */
-  @Nullable Path prepareDirectory(TaskLaunch launch) throws IOException {
+  public @Nullable Path prepareDirectory(TaskLaunch launch) throws IOException {
     SortedSet<String> presentNames = listNames();
     VolumeFile file = readFile();
     // A cluster has no id below feature level 3.
@@ -113,14 +113,35 @@ record VolumeDirectory(Path path, String jobName, long id) {
       PrivateFiles.writeString(getFile(), formatFile(createFile(manifest, presentNames)));
       return null;
     }
+    Path missing = findMissingVolume(launch, file, presentNames);
+    if (missing == null) {
+      tryUpdateFile(file, manifest, mergeNames(file, presentNames));
+    }
+    return missing;
+  }
+
+  /** Returns a path of the prepared {@code launch} that has existed and is missing, or null. */
+  static @Nullable Path findMissingPath(WorkerDirectory worker, TaskLaunch launch)
+      throws IOException {
+    VolumeDirectory directory = of(worker, launch.getJobName(), launch.getVolumeId());
+    SortedSet<String> presentNames = directory.listNames();
+    VolumeFile file = directory.readFile();
+    return file == null && presentNames.isEmpty()
+        ? directory.path()
+        : directory.findMissingVolume(launch, file, presentNames);
+  }
+
+  private @Nullable Path findMissingVolume(
+      TaskLaunch launch, @Nullable VolumeFile file, Collection<String> presentNames) {
     for (VolumeMount mount : launch.getTemplate().getVolumesList()) {
-      if (file != null
-          && file.getNamesList().contains(mount.getName())
-          && !presentNames.contains(mount.getName())) {
+      // The manifest gets a new name only at the next scan.
+      boolean hasExisted =
+          launch.getRestartCount() > 0
+              || (file != null && file.getNamesList().contains(mount.getName()));
+      if (mount.hasName() && hasExisted && !presentNames.contains(mount.getName())) {
         return path.resolve(mount.getName());
       }
     }
-    tryUpdateFile(file, manifest, mergeNames(file, presentNames));
     return null;
   }
 
@@ -134,7 +155,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
     return names;
   }
 
-  void replaceManifest(VolumeManifest manifest) throws IOException {
+  public void replaceManifest(VolumeManifest manifest) throws IOException {
     VolumeFile file = readFile();
     Collection<String> names = file == null ? listNames() : file.getNamesList();
     if (file != null || !names.isEmpty()) {
