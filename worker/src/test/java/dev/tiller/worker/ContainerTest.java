@@ -541,6 +541,16 @@ record ContainerTest(User user) {
     assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8()).isEqualTo(message);
   }
 
+  /** The program exits within milliseconds, so that only some runs would be seen alive. */
+  @Test
+  void scriptThatReportsItsOwnFailedExecHasStarted() throws Exception {
+    String script = "#!/bin/sh\necho exec /task/script: no such file or directory >&2; exit 1";
+
+    for (int run = 0; run < 8; run++) {
+      assertThat(runScript(script).getStopReason()).isEqualTo(StopReason.FAILED);
+    }
+  }
+
   @Test
   void programThatExitsAtOnceKeepsAllOfItsStandardError() throws Exception {
     runSuccessfully(createTask("tools", "sh", "-c", "printf %120000s >&2"));

@@ -221,6 +221,23 @@ record ExecDriverTest(User user) {
   }
 
   @Test
+  void missingInterpreterFailsTheStartBesideAVariableThatAShellDrops() throws Exception {
+    TaskLaunch.Builder launch = Launches.addVariable(createTask("./${NAME}"), "log.level", "info");
+    Launches.addVariable(launch, "NAME", "private-name")
+        .getTemplateBuilder()
+        .addInitCommands(
+            Launches.createAuxiliaryCommand("create", "echo '#!/absent' >$NAME; chmod +x $NAME"));
+
+    assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.START_FAILED);
+    assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8())
+        .contains("cannot be executed")
+        .doesNotContain("private-name");
+    TaskLaunch.Builder env = createTask("/usr/bin/env", "./absent");
+    assertThat(gateway.runTask(Launches.addVariable(env, "log.level", "info")).getStopReason())
+        .isEqualTo(StopReason.FAILED);
+  }
+
+  @Test
   void variableThatAShellInterpretsReachesTheProgram() throws Exception {
     TaskLaunch.Builder launch = createTask("printenv", "OPTIND", "TILLER_OPTIND");
 

@@ -1,7 +1,5 @@
 package dev.tiller.worker;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tiller.core.model.VolumeMount;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.Launches.setLease;
 import static dev.tiller.worker.TestGateway.waitUntil;
@@ -11,6 +9,7 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.VolumeMount;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 final class RestartInPlaceTest {

@@ -172,6 +172,22 @@ record SandboxTest(User user) {
     assertThat(gateway.runTask(stored).getDetail()).contains("conflicts with the file");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', maps", "tools, /maps"})
+  void nameFromTheUrlOfAnArtifactIsMaskedInTheLog(String image, String path) throws Exception {
+    TaskLaunch.Builder launch = addHostVolume(createTask(image, "true"));
+    launch.getTemplateBuilder().getVolumesBuilder(0).setPath(path);
+    launch
+        .getTemplateBuilder()
+        .addArtifacts(
+            server.serveArtifact(lastTaskId + "-signature", new byte[1]).setPath(path + "/"));
+
+    assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.START_FAILED);
+    assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8())
+        .contains("maps/<redacted>")
+        .doesNotContain("signature");
+  }
+
   @Test
   void commandWithoutAnImageSeesTheArtifactsInTheVolumeOfAContainer() throws Exception {
     TaskLaunch.Builder launch =

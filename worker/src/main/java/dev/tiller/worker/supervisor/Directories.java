@@ -1,6 +1,5 @@
 package dev.tiller.worker.supervisor;
 
-import java.util.Objects;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tiller.protocol.tls.PrivateFiles;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Creates and deletes directories whose content a task or a job's author may control. */
 public final class Directories {

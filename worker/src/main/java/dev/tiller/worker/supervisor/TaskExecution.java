@@ -1,7 +1,5 @@
 package dev.tiller.worker.supervisor;
 
-import dev.tiller.worker.supervisor.exec.ExecLauncher;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -16,6 +14,7 @@ import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
 import dev.tiller.worker.supervisor.artifacts.ImageConfiguration;
 import dev.tiller.worker.supervisor.artifacts.TaskDownloads;
+import dev.tiller.worker.supervisor.exec.ExecLauncher;
 import dev.tiller.worker.supervisor.exec.HealthProbe;
 import dev.tiller.worker.supervisor.logs.TaskLogs;
 import dev.tiller.worker.supervisor.process.CommandProcess;
@@ -40,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,7 +101,7 @@ public final class TaskExecution implements TaskProcess {
     this.processes = new TaskProcesses(task, cgroup, logs, services.secrets());
     this.diskLimit = new DiskLimit(task, processes::listInitPids, services.blockingExecutor());
     this.memoryMonitor = new OutOfMemoryMonitor(task, cgroup, logs);
-    this.classifier = new TaskExit.Classifier(task, cgroup, logs, services.secrets());
+    this.classifier = new TaskExit.Classifier(task, cgroup);
     this.fileUpdates = new FileUpdates(services.fileWriteExecutor(), logs::appendError);
   }
 

@@ -1,6 +1,5 @@
 package dev.tiller.worker.volumes;
 
-import dev.tiller.worker.supervisor.volumes.VolumeDirectory;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.HeldVolume;
@@ -12,6 +11,7 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.VolumeInventory;
 import dev.tiller.worker.agent.VolumeStore;
 import dev.tiller.worker.supervisor.WorkerDirectory;
+import dev.tiller.worker.supervisor.volumes.VolumeDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

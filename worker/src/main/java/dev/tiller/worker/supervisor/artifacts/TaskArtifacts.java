@@ -102,6 +102,19 @@ public final class TaskArtifacts {
     return volumes;
   }
 
+  /** Returns the names that the artifacts' files take from their URLs. */
+  public static List<String> listUrlNames(TaskContext task) {
+    return task.getTemplate().getArtifactsList().stream()
+        .filter(TaskArtifacts::isNamedByUrl)
+        .map(Artifacts::getFileName)
+        .toList();
+  }
+
+  private static boolean isNamedByUrl(Artifact artifact) {
+    return Artifacts.getKind(artifact) == Artifacts.Kind.FILE
+        && (artifact.getPath().isEmpty() || artifact.getPath().endsWith("/"));
+  }
+
   /** Returns the writable volumes that have records, or into which an artifact may be unpacked. */
   private static List<Volume> listAffectedVolumes(TaskContext task) throws IOException {
     List<Volume> volumes = new ArrayList<>();
@@ -168,7 +181,7 @@ public final class TaskArtifacts {
 
   private static String getTarget(Artifact artifact) throws IOException {
     String target = "./" + artifact.getPath();
-    if (getKind(artifact).equals("file") && target.endsWith("/")) {
+    if (isNamedByUrl(artifact)) {
       target += Artifacts.getFileName(artifact);
     }
     if (Iterables.contains(Path.of(target), Path.of(".."))) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CountDownLatch;
 public final class StderrGate {
   private static final int READ_BYTES = 32 << 10;
   private static final int MAX_BUFFERED_BYTES = 64 << 10;
-  private static final int MAX_LOGGED_BYTES = 4 << 10;
+  private static final int MAX_LOGGED_BYTES = 16 << 10;
 
   /** A program may fill the buffer before its start is noticed, but so may a message of runc. */
   private static final Duration FULL_BUFFER_TIMEOUT = Duration.ofSeconds(10);
@@ -55,6 +55,10 @@ public final class StderrGate {
     return new String(buffer, UTF_8);
   }
 
+  public synchronized void replaceBufferedText(String text) {
+    buffer = text.getBytes(UTF_8);
+  }
+
   /** Passes all output on as it is, since the program has started. */
   public synchronized void open() {
     writer.appendOrDropBytes(ByteBuffer.wrap(buffer));
@@ -62,7 +66,7 @@ public final class StderrGate {
     opened.countDown();
   }
 
-  /** Logs the output of a command whose program never started, and returns its end. */
+  /** Logs the output of a command for which the gate has not opened, and returns its end. */
   public synchronized String logStartError(TextMask mask) {
     if (buffer.length > 0) {
       writer.appendOrDropBytes(UTF_8.encode(mask.maskTail(buffer, MAX_LOGGED_BYTES) + "\n"));

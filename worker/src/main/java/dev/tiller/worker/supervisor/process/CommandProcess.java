@@ -15,7 +15,6 @@ import dev.tiller.worker.supervisor.sandbox.Sandbox;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -113,12 +113,15 @@ public final class CommandProcess {
    *
    * @param network the process whose network namespace to join, or null for the worker's
    * @param startErrorMask is called if the command ends before its program starts
+   * @param isInternal whether the program is Tiller's own, and all of its standard error counts as
+   *     a start error
    */
   static CommandProcess createProcess(
       Sandbox.Launch launch,
       TaskLogs logs,
       @Nullable CommandProcess network,
-      Supplier<TextMask> startErrorMask)
+      Supplier<TextMask> startErrorMask,
+      boolean isInternal)
       throws IOException {
     List<String> command = new ArrayList<>();
     if (network != null) {
@@ -148,7 +151,8 @@ public final class CommandProcess {
               Long.parseLong(pids.group(2)),
               launch.containerStart(),
               new StderrGate(logs.stderr));
-      Thread copier = startThread(() -> created.copyOutputUntilExit(logs, startErrorMask));
+      Thread copier =
+          startThread(() -> created.copyOutputUntilExit(logs, startErrorMask, isInternal));
       Thread.startVirtualThread(() -> created.waitForExit(copier));
       return created;
     } catch (IOException e) {
@@ -235,13 +239,25 @@ public final class CommandProcess {
 
   public void allowStart() {
     startAllowed = true;
-    try (OutputStream control = process.getOutputStream()) {
-      control.write('\n');
+    try {
+      process.getOutputStream().write('\n');
+      process.getOutputStream().flush();
     } catch (IOException e) {
       logger.debug("pid={} exited before its start", mainPid, e);
     }
-    if (containerStart != null) {
+    if (containerStart == null) {
+      closeInitInput();
+    } else {
       Thread.startVirtualThread(() -> waitForContainerExec(containerStart));
+    }
+  }
+
+  /** A container's hook waits for this. */
+  private void closeInitInput() {
+    try {
+      process.getOutputStream().close();
+    } catch (IOException e) {
+      logger.debug("pid={} exited before its start", mainPid, e);
     }
   }
 
@@ -274,14 +290,6 @@ public final class CommandProcess {
     }
   }
 
-  private void findContainerProgram() {
-    try {
-      programPid = ProcessTable.listChildren(mainPid).stream().findFirst().orElse(EXITED_PID);
-    } catch (IOException e) {
-      logger.debug("runc stands for its program", e);
-    }
-  }
-
   /** A process outside the task may hold its pipes, so their end is not required. */
   private void waitForExit(Thread copier) {
     int exitCode = process.onExit().join().exitValue();
@@ -294,11 +302,10 @@ public final class CommandProcess {
     exited.complete(exitCode);
   }
 
+  /** A container whose exec was not observed may have run. */
   private void completeStartAfterExit() {
     if (!started.isDone()) {
-      started.complete(
-          isContainerCreated()
-              && !requireNonNull(containerStart).isExecError(stderr.getBufferedText()));
+      started.complete(isContainerCreated());
     }
   }
 
@@ -306,15 +313,40 @@ public final class CommandProcess {
     return containerStart != null && containerStart.isContainerCreated();
   }
 
-  /** If the process is reaped before its exec is seen, the end of its output decides instead. */
   private void waitForContainerExec(ContainerStart start) {
-    pollUnlessStarted(start::isContainerCreated);
-    if (!started.isDone()) {
-      findContainerProgram();
-      // Only a program can fill the buffer, and runc does not exit while it is full.
-      pollUnlessStarted(() -> ProcessTable.hasExecuted(programPid) || stderr.isFull());
-      started.complete(true);
+    try (var observer = new ContainerExecObserver(mainPid, start)) {
+      pollUnlessStarted(observer::tryOpenFifo);
+      closeInitInput();
+      pollUnlessStarted(() -> {
+        boolean isCreated = start.isContainerCreated();
+        Optional<Boolean> result = observer.findExecResult();
+        if (result.isPresent() || isCreated) {
+          programPid = observer.findProgramPid().orElse(EXITED_PID);
+          started.complete(result.orElse(true));
+        }
+        return started.isDone();
+      });
     }
+  }
+
+  /** The shell prints an empty line before its exec. */
+  private boolean waitForShellExec(Thread stderrCopier) throws IOException {
+    if (stdoutPipe.getInput().read() < 0) {
+      return false;
+    }
+    Optional<Boolean> result = LaunchShell.waitForExec(mainPid);
+    if (result.isPresent()) {
+      return result.get();
+    }
+    // Only a program can fill the buffer.
+    while (stderrCopier.isAlive() && !stderr.isFull()) {
+      Uninterruptibles.joinUninterruptibly(stderrCopier, START_POLL_INTERVAL);
+    }
+    if (stderr.getBufferedText().startsWith(LaunchShell.ENV_PROGRAM)) {
+      stderr.replaceBufferedText("the program " + LaunchShell.EXEC_ERROR);
+      return false;
+    }
+    return true;
   }
 
   /** Returns once {@code condition} holds, or {@link #started} has completed. */
@@ -324,17 +356,18 @@ public final class CommandProcess {
     }
   }
 
-  private void copyOutputUntilExit(TaskLogs logs, Supplier<TextMask> startErrorMask) {
+  private void copyOutputUntilExit(
+      TaskLogs logs, Supplier<TextMask> startErrorMask, boolean isInternal) {
     CompletableFuture<Void> opening =
         started.thenAccept(hasStarted -> {
-          if (hasStarted) {
+          if (hasStarted && !isInternal) {
             stderr.open();
           }
         });
     Thread stderrCopier = startThread(() -> copyOutput(stderrPipe.getInput(), stderr::copyFrom));
     try {
       if (containerStart == null) {
-        started.complete(stdoutPipe.getInput().read() >= 0 && LaunchShell.waitForExec(mainPid));
+        started.complete(waitForShellExec(stderrCopier));
       }
     } catch (IOException e) {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());
@@ -345,7 +378,7 @@ public final class CommandProcess {
     process.onExit().join();
     completeStartAfterExit();
     opening.join();
-    if (!started.join()) {
+    if (!started.join() || isInternal) {
       startError =
           stderr.logStartError(startErrorMask.get())
               + (isContainerCreated() ? "; check its interpreter and format" : "");

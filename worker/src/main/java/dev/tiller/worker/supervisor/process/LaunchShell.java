@@ -6,11 +6,26 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 
 /** The shell that reads a {@link TaskEnvironment} script and replaces itself with the program. */
 public final class LaunchShell {
   public static final List<String> COMMAND = List.of("/bin/sh", "-s");
+
+  static final String EXEC_ERROR = "cannot be executed; check its interpreter and format";
+
+  /**
+   * Sets the variables that the shell cannot. env exits after a failed exec, and its message begins
+   * with this path, whose random spelling no program of a task sees.
+   */
+  static final String ENV_PROGRAM =
+      new Random()
+          .ints(64, 0, 2)
+          .mapToObj(bit -> bit == 0 ? "/" : "./")
+          .collect(Collectors.joining("", "/usr/bin/", "env"));
 
   private static final String FAILED_NAME = "tiller-no-exec";
 
@@ -20,10 +35,10 @@ public final class LaunchShell {
    */
   static final String EXEC_FAILURE_TRAP =
       """
-      trap 'printf "%%s: cannot be executed; check its interpreter and format\\n" "$1" >&2
+      trap 'printf "%%s: %s\\n" "$1" >&2
       printf %s >/proc/self/comm && kill -STOP $$' EXIT
       """
-          .formatted(FAILED_NAME);
+          .formatted(EXEC_ERROR, FAILED_NAME);
 
   private static final String COMMAND_LINE = String.join("\0", COMMAND) + "\0";
   private static final long MIN_POLL_INTERVAL_NANOS = 100_000;
@@ -32,32 +47,34 @@ public final class LaunchShell {
   private LaunchShell() {}
 
   /**
-   * Returns once {@code pid} runs another program or has exited, or false if its exec has failed.
-   * Under a small CPU limit the shell can be throttled for most of a second between its last output
-   * and its exec.
+   * Returns true once {@code pid} runs the program, false if the shell's exec has failed, and
+   * nothing if it has exited and may still have been {@link #ENV_PROGRAM}. Under a small CPU limit
+   * the shell can be throttled for most of a second between its last output and its exec.
    */
-  static boolean waitForExec(long pid) {
+  static Optional<Boolean> waitForExec(long pid) {
     Path directory = Path.of("/proc", Long.toString(pid));
     long intervalNanos = MIN_POLL_INTERVAL_NANOS;
     while (true) {
       try {
         String commandLine = Files.readString(directory.resolve("cmdline"), ISO_8859_1);
         // The command line is empty inside execve, and once the main thread has exited.
-        if (!commandLine.isEmpty() && !commandLine.equals(COMMAND_LINE)) {
-          return true;
+        if (!commandLine.isEmpty()
+            && !commandLine.equals(COMMAND_LINE)
+            && !commandLine.startsWith(ENV_PROGRAM)) {
+          return Optional.of(true);
         }
         String status = Files.readString(directory.resolve("status"), ISO_8859_1);
         boolean hasFailed = status.startsWith("Name:\t" + FAILED_NAME + "\n");
         if (status.contains("\nState:\tZ")) {
-          return !hasFailed;
+          return status.startsWith("Name:\tenv\n") ? Optional.empty() : Optional.of(!hasFailed);
         } else if (hasFailed && status.contains("\nState:\tT")) {
           Linux.sendSignal(pid, "SIGCONT");
-          return false;
+          return Optional.of(false);
         }
       } catch (IOException _) {
         // Otherwise the supervisor lacks a descriptor, and the shell may be waiting.
         if (!Linux.isProcessPresent(pid)) {
-          return true;
+          return Optional.empty();
         }
       }
       LockSupport.parkNanos(intervalNanos);

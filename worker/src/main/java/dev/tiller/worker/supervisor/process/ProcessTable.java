@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 
@@ -81,13 +82,27 @@ public final class ProcessTable {
     }
   }
 
-  /** Returns whether {@code pid} has executed a program since its fork, or false if unknown. */
-  static boolean hasExecuted(long pid) {
-    try {
-      return (readFlags(Path.of("/proc/" + pid)) & PF_FORKNOEXEC) == 0;
-    } catch (IOException _) {
-      return false;
+  /** Returns the child of {@code parentPid} that is PID 1 of its namespace. */
+  static Optional<Long> findNamespaceInit(long parentPid) throws IOException {
+    for (long pid : listChildren(parentPid)) {
+      if (Files.readAllLines(Path.of("/proc/" + pid + "/status"), ISO_8859_1).stream()
+          .anyMatch(line -> line.startsWith("NSpid:") && line.endsWith("\t1"))) {
+        return Optional.of(pid);
+      }
     }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns true if {@code pid} has executed a program since its fork, false if it has exited
+   * without that, and otherwise nothing.
+   */
+  static Optional<Boolean> findExecResult(long pid) throws IOException {
+    List<String> fields = readStatFields(Path.of("/proc/" + pid));
+    boolean hasExecuted = (Long.parseLong(fields.get(FLAGS_INDEX)) & PF_FORKNOEXEC) == 0;
+    return hasExecuted || fields.get(STATE_INDEX).equals("Z")
+        ? Optional.of(hasExecuted)
+        : Optional.empty();
   }
 
   /** Returns the wait status of an exiting process, or nothing once it has been reaped. */

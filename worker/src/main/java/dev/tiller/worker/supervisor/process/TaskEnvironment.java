@@ -30,6 +30,7 @@ import java.util.regex.MatchResult;
 /** A task's environment variables, and the scripts that run a command with them. */
 public final class TaskEnvironment {
   private static final String ALIAS_PREFIX = "TILLER_ALIAS_";
+  private static final String ENV_PROGRAM = "/usr/bin/env";
 
   private final Map<String, String> variables = new LinkedHashMap<>();
 
@@ -149,21 +150,25 @@ public final class TaskEnvironment {
    * job's variables and no value appears in a process list.
    */
   public String createScript(List<String> command) throws IOException {
-    return createScript(command, "");
+    return createScript(command, "", ENV_PROGRAM);
   }
 
-  private String createScript(List<String> command, String trap) throws IOException {
-    return createPreamble(expandCommand(command)) + "echo\n" + trap + formatExec("</dev/null");
+  private String createScript(List<String> command, String trap, String envProgram)
+      throws IOException {
+    return createPreamble(expandCommand(command))
+        + "echo\n"
+        + trap
+        + formatExec(envProgram, "</dev/null");
   }
 
   /** The same for a shell that {@link LaunchShell#waitForExec} observes. */
   public String createLaunchScript(List<String> command) throws IOException {
-    return createScript(command, LaunchShell.EXEC_FAILURE_TRAP);
+    return createScript(command, LaunchShell.EXEC_FAILURE_TRAP, LaunchShell.ENV_PROGRAM);
   }
 
   /** The same for {@link Sandbox#prepareExec}, without the empty line. */
   public String createExecScript(List<String> command) throws IOException {
-    return createPreamble(command) + formatExec("<&3");
+    return createPreamble(command) + formatExec(ENV_PROGRAM, "<&3");
   }
 
   /** A shell interprets OPTIND, and drops names with dots. */
@@ -175,7 +180,7 @@ public final class TaskEnvironment {
   }
 
   /** env sets the variables that the shell cannot, from aliases that no process list shows. */
-  private String formatExec(String inputRedirection) {
+  private String formatExec(String envProgram, String inputRedirection) {
     List<String> names = listAliasedNames();
     var options = new StringBuilder();
     var assignments = new StringBuilder();
@@ -184,7 +189,7 @@ public final class TaskEnvironment {
       assignments.append(" %s=${%s%d}".formatted(names.get(index), ALIAS_PREFIX, index));
     }
     String prefix =
-        names.isEmpty() ? "" : "/usr/bin/env -S '%s%s' ".formatted(options, assignments);
+        names.isEmpty() ? "" : "%s -S '%s%s' ".formatted(envProgram, options, assignments);
     return "exec %s\"$@\" %s 3<&-\n".formatted(prefix, inputRedirection);
   }
 

@@ -3,12 +3,8 @@ package dev.tiller.worker.supervisor.process;
 import dev.tiller.core.model.ResourceLimits;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.supervisor.TaskContext;
-import dev.tiller.worker.supervisor.TaskExecution;
-import dev.tiller.worker.supervisor.logs.TaskLogs;
-import dev.tiller.worker.supervisor.logs.TaskSecrets;
 import dev.tiller.worker.supervisor.process.TaskCommand.Role;
 import dev.tiller.worker.supervisor.process.TaskProcesses.Step;
-import java.io.IOException;
 
 /** Why a task or one of its commands ended. */
 public record TaskExit(StopReason reason, int exitCode, String detail) {
@@ -28,8 +24,7 @@ public record TaskExit(StopReason reason, int exitCode, String detail) {
   }
 
   /** Explains the exits of one task's commands. */
-  public record Classifier(
-      TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
+  public record Classifier(TaskContext task, TaskCgroup cgroup) {
     /** Waits for the exit. */
     public TaskExit classifyExit(Step step) {
       return classifyExit(step, step.process().whenExited().join());
@@ -47,8 +42,8 @@ public record TaskExit(StopReason reason, int exitCode, String detail) {
         return new TaskExit(StopReason.OUT_OF_MEMORY, exitCode, prefix + detail);
       }
       if (!started || step.command().role() == Role.ARTIFACT) {
-        String error = started ? readLastError() : step.process().waitForStartError();
-        return new TaskExit(StopReason.START_FAILED, exitCode, prefix + error);
+        return new TaskExit(
+            StopReason.START_FAILED, exitCode, prefix + step.process().waitForStartError());
       }
       int signal = exitCode - SIGNAL_EXIT_CODE_BASE;
       String detail = prefix.isEmpty() ? "" : "exit code " + exitCode;
@@ -62,14 +57,6 @@ public record TaskExit(StopReason reason, int exitCode, String detail) {
         detail = "killed by signal %d, or exit code %d".formatted(signal, exitCode);
       }
       return new TaskExit(StopReason.FAILED, exitCode, prefix + detail);
-    }
-
-    private String readLastError() {
-      try {
-        return logs.readLastError(secrets.createMask(task.launch()));
-      } catch (IOException e) {
-        return TaskExecution.describeError(e);
-      }
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.tiller.worker.supervisor.process;
 
 import static java.util.Objects.requireNonNull;
-import java.util.SequencedMap;
+
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.TaskFiles;
 import dev.tiller.worker.supervisor.artifacts.DownloadCache;
@@ -10,6 +10,7 @@ import dev.tiller.worker.supervisor.artifacts.TaskDownloads;
 import dev.tiller.worker.supervisor.artifacts.UnpackerRuntime;
 import dev.tiller.worker.supervisor.logs.TaskLogs;
 import dev.tiller.worker.supervisor.logs.TaskSecrets;
+import dev.tiller.worker.supervisor.logs.TextMask;
 import dev.tiller.worker.supervisor.process.TaskCommand.Role;
 import dev.tiller.worker.supervisor.sandbox.ContainerSandbox;
 import dev.tiller.worker.supervisor.sandbox.HostSandbox;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +165,11 @@ public final class TaskProcesses {
   private CommandProcess startNetwork() throws IOException {
     CommandProcess network =
         CommandProcess.createProcess(
-            TaskNetwork.prepareLaunch(task), logs, null, () -> secrets.createMask(task.launch()));
+            TaskNetwork.prepareLaunch(task),
+            logs,
+            null,
+            () -> secrets.createMask(task.launch()),
+            /* isInternal= */ false);
     addProcess(network);
     network.allowStart();
     if (!network.whenStarted().join()) {
@@ -172,10 +178,17 @@ public final class TaskProcesses {
     return network;
   }
 
+  /** A read token sees the task's log, but neither the values of its variables nor its URLs. */
+  private TextMask createStartErrorMask(TaskCommand command) {
+    TextMask mask = secrets.createMask(task.launch()).withValues(TaskArtifacts.listUrlNames(task));
+    return command.role() == Role.ARTIFACT
+        ? mask
+        : mask.withValues(TaskEnvironment.listProgramValues(task, command));
+  }
+
   private Step createStep(TaskCommand command, Sandbox sandbox, @Nullable CommandProcess network)
       throws IOException {
     Sandbox.Launch launch = sandbox.prepareLaunch();
-    // A read token sees the task's log, but not the values of its variables.
     CommandProcess process =
         CommandProcess.createProcess(
             new Sandbox.Launch(
@@ -184,10 +197,8 @@ public final class TaskProcesses {
                 launch.containerStart()),
             logs,
             network,
-            () ->
-                secrets
-                    .createMask(task.launch())
-                    .withValues(TaskEnvironment.listProgramValues(task, command)));
+            () -> createStartErrorMask(command),
+            /* isInternal= */ command.role() == Role.ARTIFACT);
     addProcess(process);
     sandbox.verifyMounts(process.getMainPid());
     CommandProcess.shareOutputPipes(process.getMainPid());

@@ -1,16 +1,16 @@
 package dev.tiller.worker.supervisor.sandbox;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import dev.tiller.worker.supervisor.volumes.TaskVolumes.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -91,7 +91,8 @@ final class ContainerLayout {
     for (int index = 0; index < resolutions.size(); index++) {
       Path target = resolutions.get(index).path();
       if (resolutions.get(index).visitedPaths().stream()
-          .allMatch(path -> countsByTarget.getOrDefault(path, 0L) == (path.equals(target) ? 1 : 0))) {
+          .allMatch(
+              path -> countsByTarget.getOrDefault(path, 0L) == (path.equals(target) ? 1 : 0))) {
         return index;
       }
     }

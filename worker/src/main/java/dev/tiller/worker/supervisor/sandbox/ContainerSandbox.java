@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,13 +116,15 @@ public final class ContainerSandbox implements Sandbox {
     addRootFileSystem();
     addMounts();
     devices.addHooks(config);
+    addStartHook();
     // runc then creates no cgroup, and the container stays in that of its task.
     table.addBind(bundle.resolve("mounts/0/fs/cgroup"), CGROUP_DIRECTORY, false);
     table.addBind(bundle, Path.of(BUNDLE), false);
     table.writeFile(directory);
     JsonMapper.shared().writeValue(bundle.resolve("config.json"), config);
     var start =
-        ContainerStart.forProgram(bundle.resolve("pid"), config.at("/process/args/0").asString(""));
+        new ContainerStart(
+            bundle.resolve("pid"), Path.of(BUNDLE, "state", CONTAINER_ID, "exec.fifo"));
     // The sandbox lives as long as its task, and no budget covers the expanded command.
     config.removeAll();
     Files.createFile(directory.resolve("input"));
@@ -197,6 +198,14 @@ public final class ContainerSandbox implements Sandbox {
     Collections.addAll(exec, STATE_OPTION, "exec", CONTAINER_ID);
     exec.addAll(arguments);
     return exec;
+  }
+
+  /** runc waits for the end of the input of task-init.sh, so that its start can be observed. */
+  private void addStartHook() {
+    ObjectNode hook =
+        config.withObjectProperty("hooks").withArrayProperty("createRuntime").addObject();
+    hook.put("path", "/bin/sh");
+    hook.putArray("args").add("sh").add("-c").add("read -r _ </proc/1/fd/4; :");
   }
 
   private ImageUser lookUpUser() throws IOException {
@@ -315,7 +324,8 @@ public final class ContainerSandbox implements Sandbox {
     addBind(Path.of("/sys"), Path.of("/sys"), true);
     addFileSystem("proc", "proc", "/proc", "nosuid", "nodev", "noexec");
     addFileSystem("tmpfs", "tmpfs", "/dev", "nosuid", "mode=755", "size=64m");
-    addFileSystem("devpts", "devpts", "/dev/pts", "nosuid", "newinstance", "ptmxmode=666", "mode=620");
+    addFileSystem(
+        "devpts", "devpts", "/dev/pts", "nosuid", "newinstance", "ptmxmode=666", "mode=620");
     addFileSystem("tmpfs", "shm", "/dev/shm", "nosuid", "nodev", "mode=1777");
     addFileSystem("mqueue", "mqueue", "/dev/mqueue", "nosuid", "nodev", "noexec");
     Path cgroup = new TaskCgroup(task.settings().getCgroups(), task.getId()).findUnifiedDirectory();

@@ -2,31 +2,16 @@ package dev.tiller.worker.supervisor.sandbox;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
 
 /**
- * The signs of a container's start that runc gives.
+ * The files of runc through which a container's start is observed.
  *
- * @param pidFile appears when the container exists, which is before the exec of its program
- * @param programName the last component of the program's path
+ * @param pidFile appears once the container's first process has attempted the exec of its program
+ * @param execFifo as runc sees it. runc reads it to its end before it writes {@code pidFile}, and
+ *     reaps the first process only then
  */
-public record ContainerStart(Path pidFile, String programName) {
-  /** NAME_MAX. The program of a longer name is not found, and the rest need not be retained. */
-  private static final int MAX_NAME_LENGTH = 255;
-
-  static ContainerStart forProgram(Path pidFile, String programPath) {
-    String name = programPath.substring(programPath.lastIndexOf('/') + 1);
-    return new ContainerStart(pidFile, name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH)));
-  }
-
+public record ContainerStart(Path pidFile, Path execFifo) {
   public boolean isContainerCreated() {
     return Files.exists(pidFile);
-  }
-
-  /**
-   * Returns whether {@code stderr} is nothing but runc's report that the kernel refused the exec.
-   */
-  public boolean isExecError(String stderr) {
-    return stderr.matches("exec (.*/)?%s: [a-z/ ]+\n".formatted(Pattern.quote(programName)));
   }
 }

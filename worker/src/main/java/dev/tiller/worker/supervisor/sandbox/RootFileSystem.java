@@ -1,7 +1,5 @@
 package dev.tiller.worker.supervisor.sandbox;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import dev.tiller.worker.supervisor.Directories;
 import dev.tiller.worker.supervisor.volumes.TaskVolumes;
 import java.io.IOException;
@@ -9,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +122,8 @@ final class RootFileSystem {
                 || (mount instanceof HostPath host && !Files.isDirectory(host.source()))
                 || (mount instanceof Volume volume
                     && !Files.isDirectory(volume.definition().source()));
-        Directories.createMountPoint(source, source.resolve(parent.getKey().relativize(path)), isFile);
+        Directories.createMountPoint(
+            source, source.resolve(parent.getKey().relativize(path)), isFile);
       } else if (parent != null && parent.getValue() instanceof FileSystem) {
         table.addFileSystem("tmpfs", resolveTarget(path), "X-mount.mkdir");
       }

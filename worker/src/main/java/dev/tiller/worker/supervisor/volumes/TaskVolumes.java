@@ -137,7 +137,7 @@ public final class TaskVolumes {
   public static void createSlotVolumes(TaskContext task, Sandbox main) throws IOException {
     // The agent checks before a download, which may take long, and not for a restart in place.
     Path missing =
-        task.getTemplate().getVolumesList().stream().anyMatch(VolumeMount::hasName)
+        task.launch().getVolumeId() != 0
             ? VolumeDirectory.findMissingPath(task.directory(), task.launch())
             : null;
     if (missing != null) {
