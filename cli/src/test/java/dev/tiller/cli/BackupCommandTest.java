@@ -2,8 +2,12 @@ package dev.tiller.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.core.state.snapshot.Snapshot;
+import dev.tiller.server.admin.ClusterFiles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -19,11 +23,15 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +61,51 @@ class BackupCommandTest {
     }
   }
 
+  /** N1623. */
+  @Test
+  void backupAndRestoreHandleAStateThatExceedsTheirHeap() throws Exception {
+    Path original = directory.resolve("original");
+    try (OutputStream output = Files.newOutputStream(original)) {
+      new Snapshot(createStateWithFiles(400, 200_000), 1).writeTo(output);
+    }
+    Path file = directory.resolve("backup");
+
+    Cli.Result backup = runBackup(file, Files.readAllBytes(original));
+    assertThat(backup.exitCode()).as(backup.stderr()).isZero();
+    assertThat(Files.mismatch(file, original)).isEqualTo(-1);
+
+    Path restored = directory.resolve("restored");
+    Cli.Result restore =
+        new Cli(directory, directory.resolve("env"))
+            .runCommand("cluster", "restore", "--backup", file, "--dir", restored, "127.0.0.1");
+    assertThat(restore.exitCode()).as(restore.stderr()).isZero();
+    new ClusterFiles(restored).deleteMarks();
+  }
+
+  private static ClusterState createStateWithFiles(int jobCount, int fileBytes) {
+    var random = new Random(1);
+    ClusterState state = ClusterState.EMPTY;
+    for (int index = 0; index < jobCount; index++) {
+      byte[] content = new byte[fileBytes / 2];
+      random.nextBytes(content);
+      JobWrite.Builder write = JobWrite.newBuilder().setName("job-" + index);
+      write.getJobBuilder().setVersion(1);
+      write
+          .addPutVersionsBuilder()
+          .setVersion(1)
+          .getSpecBuilder()
+          .setName(write.getName())
+          .getTaskBuilder()
+          .addFilesBuilder()
+          .setPath("file")
+          .setContent(HexFormat.of().formatHex(content));
+      state =
+          TransactionApplier.applyTransaction(
+              state, Transaction.newBuilder().setRepair(true).addJobWrites(write).build(), 1);
+    }
+    return state;
+  }
+
   private Cli.Result runBackup(Path file, byte[] body) throws Exception {
     var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {
@@ -76,7 +129,8 @@ class BackupCommandTest {
       Path envFile =
           Files.writeString(
               directory.resolve("env"),
-              "export TILLER_TOKEN=token TILLER_ADDR=http://127.0.0.1:" + port);
+              "export JAVA_TOOL_OPTIONS=-Xmx64m TILLER_TOKEN=token TILLER_ADDR=http://127.0.0.1:"
+                  + port);
       return new Cli(directory, envFile).runCommand("cluster", "backup", file);
     } finally {
       group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();

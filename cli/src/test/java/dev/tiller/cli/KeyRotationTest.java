@@ -159,6 +159,23 @@ class KeyRotationTest {
     assertThatTasksRunAndStart();
   }
 
+  /** N1691. The servers' copy of the key is then the only one. */
+  @Test
+  void secretsKeyRotationRefusesADirectoryThatLacksTheClustersKey() throws Exception {
+    Path keyFile = clusterDirectory.resolve("secrets.key");
+    String firstKey = Files.readString(keyFile);
+    assertThat(rotateKey("rotate-secrets-key").exitCode()).isZero();
+    String secondKey = Files.readString(keyFile);
+    Files.writeString(keyFile, firstKey);
+
+    assertThat(rotateKey("rotate-secrets-key").stderr()).contains("an outdated copy");
+    assertThat(clusterDirectory.resolve("server-1/tls/secrets.key")).hasContent(secondKey);
+    assertThat(clusterDirectory.resolve("secrets.key.next")).doesNotExist();
+
+    Files.writeString(keyFile, secondKey);
+    assertThat(rotateKey("rotate-secrets-key").exitCode()).isZero();
+  }
+
   private void assertThatTasksRunAndStart() throws Exception {
     for (String taskId : runJob("after")) {
       waitUntil(() -> cli.runCommand("task", "logs", taskId).stdout().contains("first-value"));

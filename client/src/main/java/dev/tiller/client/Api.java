@@ -53,6 +53,7 @@ import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -395,9 +396,18 @@ public final class Api {
     return createList("/v1/cluster/repairs", Repair.class);
   }
 
-  /** Downloads a consistent snapshot of the cluster's state. */
+  /** Like {@link #streamBackup}, for a backup that fits into an array. */
   public static ApiRequest<byte[]> getBackup() {
     return createRead("/v1/cluster/backup", HttpReply::body).withServerTime(ADMINISTRATION_TIME);
+  }
+
+  /**
+   * Downloads a consistent snapshot of the cluster's state. Read and close the result, but not in a
+   * callback of the client. A read may throw {@link IncompleteResponseException}.
+   */
+  public static ApiRequest<InputStream> streamBackup() {
+    return createRead("/v1/cluster/backup", HttpReply.STREAM_DECODER)
+        .withServerTime(ADMINISTRATION_TIME);
   }
 
   public static ApiRequest<Acknowledgement> addServer(AddServerRequest server) {

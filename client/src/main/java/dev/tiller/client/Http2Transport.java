@@ -14,6 +14,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
@@ -396,6 +397,12 @@ final class Http2Transport implements Transport {
         headers = headers == null ? headersFrame.headers() : headers;
         clocks.recordReading(headersFrame.headers().get(ApiHeaders.CLOCK), System.nanoTime());
         last = headersFrame.isEndStream();
+        if (!last
+            && !finished
+            && request.decoder.equals(HttpReply.STREAM_DECODER)
+            && HttpResponseStatus.OK.codeAsText().contentEquals(headers.status())) {
+          streamBody(context, headers);
+        }
       } else if (frame instanceof Http2DataFrame dataFrame) {
         bodyParts.add(ByteBufUtil.getBytes(dataFrame.content()));
         last = dataFrame.isEndStream();
@@ -421,6 +428,14 @@ final class Http2Transport implements Transport {
           listener.onReply(reply);
         }
       }
+    }
+
+    private void streamBody(ChannelHandlerContext context, Http2Headers responseHeaders) {
+      var body = new StreamedBody(context.channel(), listener.getTimeoutMillis());
+      context.pipeline().replace(this, null, body.new Receiver());
+      finished = true;
+      handlersByListener.remove(listener, this);
+      listener.onReply(new HttpReply(200, responseHeaders, new byte[0], body));
     }
 
     @Override

@@ -1,10 +1,12 @@
 package dev.tiller.cli.admin;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.protocol.tls.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -20,6 +22,12 @@ record BackupDirectory(Path path, int keptCount) {
           .withZone(ZoneOffset.UTC);
   private static final Pattern FILE_NAME_PATTERN =
       Pattern.compile("tiller-\\d{8}T[\\d.]{10}Z\\.backup");
+
+  /** A command that is killed leaves its temporary file. */
+  private static final Pattern DOWNLOAD_NAME_PATTERN =
+      Pattern.compile("\\." + FILE_NAME_PATTERN + "\\d+\\.tmp");
+
+  private static final Duration MAX_DOWNLOAD_IDLE_TIME = Duration.ofHours(1);
 
   static BackupDirectory create(Path path, int keptCount) throws IOException {
     if (keptCount < 1) {
@@ -37,21 +45,29 @@ record BackupDirectory(Path path, int keptCount) {
 
   /**
    * {@code newFile} has been verified and synced. It is kept even if the clock has stepped back.
+   * Every command ranks the files alike, so overlapping ones delete none of the newest.
    */
   void deleteOldFiles(Path newFile) throws IOException {
-    List<Path> oldFiles;
-    try (Stream<Path> files = Files.list(path)) {
-      oldFiles =
-          files
-              .filter(
-                  file -> FILE_NAME_PATTERN.matcher(String.valueOf(file.getFileName())).matches())
-              .filter(file -> !file.equals(newFile))
-              .sorted(Comparator.reverseOrder())
-              .skip(keptCount - 1L)
-              .toList();
+    for (Path file : Iterables.skip(listNewestFirst(FILE_NAME_PATTERN), keptCount)) {
+      if (!file.equals(newFile)) {
+        Files.deleteIfExists(file);
+      }
     }
-    for (Path file : oldFiles) {
-      Files.delete(file);
+    long limitMillis = Instant.now().minus(MAX_DOWNLOAD_IDLE_TIME).toEpochMilli();
+    for (Path file : listNewestFirst(DOWNLOAD_NAME_PATTERN)) {
+      // The time is 0 if the file has just been renamed.
+      if (file.toFile().lastModified() < limitMillis) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private List<Path> listNewestFirst(Pattern namePattern) throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .filter(file -> namePattern.matcher(String.valueOf(file.getFileName())).matches())
+          .sorted(Comparator.reverseOrder())
+          .toList();
     }
   }
 }

@@ -20,8 +20,6 @@ import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerRole;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
-import dev.tiller.core.state.snapshot.SnapshotVerifier;
-import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
@@ -206,22 +204,13 @@ public final class ClusterCommands {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new FileAlreadyExistsException(file.toString());
     }
-    byte[] backup = client.execute(Api.getBackup());
-    try {
-      SnapshotVerifier.verifySnapshot(backup);
-    } catch (IOException e) {
-      throw new IOException(
-          "the received backup is unusable, so %s was not written: %s"
-              .formatted(file, e.getMessage()),
-          e);
-    }
-    PrivateFiles.writeBytes(file, backup);
+    long byteCount = BackupDownload.downloadBackup(client, file);
     if (directory != null) {
       directory.deleteOldFiles(file);
     }
     output.printMessage(
-        new BackupFile(file.toString(), backup.length),
-        "Wrote %d bytes to %s".formatted(backup.length, file));
+        new BackupFile(file.toString(), byteCount),
+        "Wrote %d bytes to %s".formatted(byteCount, file));
   }
 
   @Command(

@@ -51,9 +51,10 @@ final class ServerClients implements AutoCloseable {
   /**
    * Fails unless every server supports rotations, accepts the token and belongs to the cluster of
    * {@code files}, which plain HTTP does not verify. It precedes a rotation's first file, which
-   * blocks {@code init-server}.
+   * blocks {@code init-server}. Returns the response of each server.
    */
-  static void checkServers(ClientOptions options, ClusterFiles files) throws IOException {
+  static List<CurrentWorkers> checkServers(ClientOptions options, ClusterFiles files)
+      throws IOException {
     List<String> caNames = Authorities.readFrom(files.directory()).listTrustedNames();
     try (var servers = new ServerClients(options, files)) {
       if (servers.featureLevel < 4) {
@@ -71,6 +72,7 @@ final class ServerClients implements AutoCloseable {
                   .formatted(id, files.directory()));
         }
       }
+      return responses;
     }
   }
 

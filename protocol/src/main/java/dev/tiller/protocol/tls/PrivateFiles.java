@@ -11,6 +11,11 @@ import java.util.Objects;
 
 /** Writes files that only their owner can read. */
 public final class PrivateFiles {
+  /** Fills an existing, empty file. */
+  public interface ContentWriter {
+    void writeContent(Path temporaryFile) throws IOException;
+  }
+
   private PrivateFiles() {}
 
   /** Durably creates {@code directory} and its missing parents with mode 0700. */
@@ -28,8 +33,15 @@ public final class PrivateFiles {
     writeBytes(file, content.getBytes(UTF_8));
   }
 
-  /** Replaces {@code file} atomically and durably with a file of mode 0600. */
   public static void writeBytes(Path file, byte[] content) throws IOException {
+    writeFile(file, temporaryFile -> Files.write(temporaryFile, content));
+  }
+
+  /**
+   * Replaces {@code file} atomically and durably with a file of mode 0600, unless {@code writer}
+   * throws.
+   */
+  public static void writeFile(Path file, ContentWriter writer) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     createDirectories(directory);
     Path temporaryFile =
@@ -39,7 +51,7 @@ public final class PrivateFiles {
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
-      Files.write(temporaryFile, content);
+      writer.writeContent(temporaryFile);
       FileSync.syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

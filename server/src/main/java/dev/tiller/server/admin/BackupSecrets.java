@@ -4,10 +4,8 @@ import dev.tiller.core.model.Secret;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,10 @@ final class BackupSecrets {
    */
   static List<Secret> reencryptSecrets(ClusterState state, SecretsKey key, @Nullable Path keyFile)
       throws IOException {
-    Map<Long, SecretsKey> keysById = keyFile == null ? Map.of() : readRotatedKeys(keyFile);
+    Map<Long, SecretsKey> keysById =
+        keyFile == null
+            ? Map.of()
+            : new ClusterFiles(keyFile.toAbsolutePath().resolveSibling("")).readRotatedKeys();
     List<Secret> replacements = new ArrayList<>();
     for (Secret secret : state.getSecrets()) {
       if (secret.getKeyId() == key.getId()) {
@@ -49,19 +50,5 @@ final class BackupSecrets {
               .build());
     }
     return replacements;
-  }
-
-  private static Map<Long, SecretsKey> readRotatedKeys(Path keyFile) throws IOException {
-    Map<Long, SecretsKey> keysById = new HashMap<>();
-    try (var files =
-        Files.newDirectoryStream(
-            keyFile.toAbsolutePath().resolveSibling(""),
-            SecretsKey.FILE_NAME + ".{until-*Z,next}")) {
-      for (Path file : files) {
-        SecretsKey key = SecretsKey.readFrom(file);
-        keysById.put(key.getId(), key);
-      }
-    }
-    return keysById;
   }
 }

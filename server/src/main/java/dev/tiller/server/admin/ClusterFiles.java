@@ -8,6 +8,8 @@ import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The layout of the directory that {@link ClusterInitializer} writes. */
 public record ClusterFiles(Path directory) {
@@ -27,6 +29,19 @@ public record ClusterFiles(Path directory) {
   /** Exists during a rotation of the secrets key. */
   public Path getNextSecretsKeyFile() {
     return directory.resolve(SecretsKey.FILE_NAME + ".next");
+  }
+
+  /** Returns the secrets keys that rotations have retired, and that of an unfinished one. */
+  public Map<Long, SecretsKey> readRotatedKeys() throws IOException {
+    Map<Long, SecretsKey> keysById = new HashMap<>();
+    try (var files =
+        Files.newDirectoryStream(directory, SecretsKey.FILE_NAME + ".{until-*Z,next}")) {
+      for (Path file : files) {
+        SecretsKey key = SecretsKey.readFrom(file);
+        keysById.put(key.getId(), key);
+      }
+    }
+    return keysById;
   }
 
   public Path getJoinTokenFile() {

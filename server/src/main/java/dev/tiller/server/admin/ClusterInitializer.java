@@ -27,7 +27,6 @@ import dev.tiller.server.log.driver.RaftAdmin;
 import dev.tiller.server.log.storage.LocalDisk;
 import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,7 +77,24 @@ public final class ClusterInitializer {
       @Nullable Path keyFile,
       boolean dropSecrets)
       throws IOException {
-    Snapshot stored = readBackup(backupFile);
+    try (var reader = new BackupReader(backupFile)) {
+      return restoreSnapshot(directory, members, reader.readSnapshot(), keyFile, dropSecrets);
+    }
+  }
+
+  /** Restores a backup that holds no secret. */
+  public static ClusterFiles restoreCluster(Path directory, List<Member> members, Path backupFile)
+      throws IOException {
+    return restoreCluster(directory, members, backupFile, null, false);
+  }
+
+  private static ClusterFiles restoreSnapshot(
+      Path directory,
+      List<Member> members,
+      Snapshot stored,
+      @Nullable Path keyFile,
+      boolean dropSecrets)
+      throws IOException {
     SecretsKey key = keyFile == null ? SecretsKey.generateKey() : SecretsKey.readFrom(keyFile);
     Snapshot backup =
         dropSecrets
@@ -96,12 +112,6 @@ public final class ClusterInitializer {
             Restore.prepareSnapshot(
                     backup, members, tokens, maxLeaseMillis, System.currentTimeMillis())
                 .state());
-  }
-
-  /** Restores a backup that holds no secret. */
-  public static ClusterFiles restoreCluster(Path directory, List<Member> members, Path backupFile)
-      throws IOException {
-    return restoreCluster(directory, members, backupFile, null, false);
   }
 
   /**
@@ -231,18 +241,6 @@ public final class ClusterInitializer {
             .setCreatedAtMs(nowMillis)
             .setExpiresAtMs(nowMillis + JOIN_TOKEN_LIFETIME.toMillis())
             .build());
-  }
-
-  private static Snapshot readBackup(Path backupFile) throws IOException {
-    if (!Files.isRegularFile(backupFile)) {
-      throw new IOException("the backup file %s does not exist".formatted(backupFile));
-    }
-    try (InputStream input = Files.newInputStream(backupFile)) {
-      return Snapshot.readFrom(input);
-    } catch (IOException e) {
-      throw new IOException(
-          "cannot read the backup %s: %s".formatted(backupFile, e.getMessage()), e);
-    }
   }
 
   private static ServerConfig writeServer(

@@ -11,9 +11,8 @@ import java.util.List;
 public final class SnapshotVerifier {
   private SnapshotVerifier() {}
 
-  /** Throws if {@code bytes} is truncated, fails a checksum or is not a snapshot. */
-  public static void verifySnapshot(byte[] bytes) throws IOException {
-    RandomAccessBytes source = RandomAccessBytes.wrap(bytes);
+  /** Throws if {@code source} is truncated, fails a checksum or is not a snapshot. */
+  public static void verifySnapshot(RandomAccessBytes source) throws IOException {
     List<StoredMessage> messages = new ArrayList<>();
     long endOffset = StoredMessage.scanMessages(source, StoredMessage.skipMagic(source), messages);
     var reader = new StoredMessage.Reader();
@@ -21,10 +20,11 @@ public final class SnapshotVerifier {
       messages.forEach(reader::readBytes);
       // An empty message ends each section. Format version 1 has no section of contents.
       if (messages.isEmpty()
-          || endOffset < bytes.length
+          || endOffset < source.getSize()
           || messages.stream().filter(message -> message.length() == 0).count()
               != countSections(reader.parseMessage(messages.getFirst(), SnapshotHeader.parser()))) {
-        throw new IOException("the snapshot is truncated after %d bytes".formatted(bytes.length));
+        throw new IOException(
+            "the snapshot is truncated after %d bytes".formatted(source.getSize()));
       }
     } catch (UncheckedIOException exception) {
       throw exception.getCause();

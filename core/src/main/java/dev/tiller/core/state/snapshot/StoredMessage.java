@@ -17,6 +17,12 @@ record StoredMessage(RandomAccessBytes source, long offset, int length, int firs
   /** An empty message takes this much, and no length takes more. */
   private static final int MIN_STORED_BYTES = 1 + Integer.BYTES;
 
+  /** A scan verifies one message in this many, and leaves the others to their readers. */
+  private static final int VERIFICATION_INTERVAL = 256;
+
+  /** The ends of the contents and of the records. A header follows them. */
+  private static final int MAX_CONSECUTIVE_EMPTY_COUNT = 2;
+
   /** Reads messages through one buffer. For one thread. */
   static final class Reader {
     private byte[] buffer = new byte[0];
@@ -58,12 +64,17 @@ record StoredMessage(RandomAccessBytes source, long offset, int length, int firs
     return magic.length;
   }
 
-  /** Adds the complete messages from {@code startOffset}, and returns the offset after the last. */
+  /**
+   * Adds the complete messages from {@code startOffset}, and returns the offset after the last.
+   * Throws early in a damaged range, whose bytes could be millions of short messages.
+   */
   static long scanMessages(RandomAccessBytes source, long startOffset, List<StoredMessage> messages)
       throws IOException {
     byte[] prefix = new byte[MIN_STORED_BYTES];
     long size = source.getSize();
     long offset = startOffset;
+    var reader = new Reader();
+    int emptyCount = 0;
     while (size - offset >= MIN_STORED_BYTES) {
       source.copyTo(offset, prefix, prefix.length);
       int length = 0;
@@ -80,6 +91,18 @@ record StoredMessage(RandomAccessBytes source, long offset, int length, int firs
         break;
       }
       messages.add(new StoredMessage(source, offset + lengthBytes, length, prefix[lengthBytes]));
+      // Zeros are empty messages with valid checksums.
+      emptyCount = length == 0 ? emptyCount + 1 : 0;
+      if (emptyCount > MAX_CONSECUTIVE_EMPTY_COUNT) {
+        throw new IOException("the snapshot has only zeros at offset=%d".formatted(offset));
+      }
+      if (messages.size() % VERIFICATION_INTERVAL == 0) {
+        try {
+          var _ = reader.readBytes(messages.getLast());
+        } catch (UncheckedIOException exception) {
+          throw exception.getCause();
+        }
+      }
       offset = endOffset;
     }
     return offset;

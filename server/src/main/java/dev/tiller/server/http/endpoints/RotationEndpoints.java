@@ -30,7 +30,10 @@ import dev.tiller.server.secrets.SecretsKey;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +76,11 @@ public record RotationEndpoints(
             .buildJson(
                 CurrentWorkers.class,
                 exchange ->
-                    exchange.scanState(_ ->
+                    exchange.scanState(state ->
                         new CurrentWorkers(
                             listCurrentWorkers.get(),
-                            credentials.getAuthorities().listTrustedNames()))),
+                            credentials.getAuthorities().listTrustedNames(),
+                            listUsedKeyIds(state)))),
         Route.defineRoute(
                 "PUT",
                 "/v1/cluster/secrets-key",
@@ -93,6 +97,22 @@ public record RotationEndpoints(
                 "Encrypt some secrets with a new key")
             .withParameters(KEY_ID)
             .buildJson(Reencryption.class, this::reencryptSecrets));
+  }
+
+  /** Before the first rotation, a state without secrets does not name the key of its backups. */
+  private List<String> listUsedKeyIds(ClusterState state) {
+    Set<Long> keyIds = new TreeSet<>();
+    EncryptedValues.listValues(state).forEach(value -> keyIds.add(value.getKeyId()));
+    if (EncryptedValues.getKeyId(state) != 0) {
+      keyIds.add(EncryptedValues.getKeyId(state));
+    } else {
+      try {
+        keyIds.add(keyFile.readKey().getId());
+      } catch (IOException _) {
+        // A cluster of version 0.1.0 has no key.
+      }
+    }
+    return keyIds.stream().map(HexFormat.of()::toHexDigits).toList();
   }
 
   private CompletableFuture<Acknowledgement> advanceCa(Exchange exchange) {
