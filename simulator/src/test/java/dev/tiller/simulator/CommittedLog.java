@@ -41,6 +41,8 @@ final class CommittedLog {
   private final List<String> rejectionReasons = new ArrayList<>();
   private ClusterState state = ClusterState.EMPTY;
   private long lastTerm;
+  private long ignoredTerm = -1;
+  private int skippedCount;
   private long lastTaskId;
   private long lastTaskIdAtCut = -1;
 
@@ -138,6 +140,15 @@ final class CommittedLog {
     lastTerm = 0;
   }
 
+  /** Makes the reference state ignore the further entries of {@code term}, as the servers do. */
+  void ignoreEntriesOfTerm(long term) {
+    ignoredTerm = term;
+  }
+
+  int getSkippedCount() {
+    return skippedCount;
+  }
+
   /** Begins the empty log of a restored cluster. */
   void restartFrom(ClusterState restored) {
     records.clear();
@@ -166,7 +177,12 @@ final class CommittedLog {
     compareAppliers(state, List.of(new CommittedEntry(index, bytes)));
     ClusterState before = state;
     EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, bytes);
+    if (outcome instanceof EntryApplier.Applied applied
+        && applied.entry().getTerm() == ignoredTerm) {
+      return;
+    }
     state = outcome.state();
+    skippedCount += outcome instanceof EntryApplier.Skipped ? 1 : 0;
     events.recordHistory(Arrays.hashCode(bytes));
     switch (outcome) {
       case EntryApplier.Applied(ClusterState after, Entry entry) -> {

@@ -212,7 +212,7 @@ final class Operator {
     cluster.listAllServers().forEach(server -> server.crashProcess(true));
   }
 
-  private void cutHistory(long lastIndex) {
+  void cutHistory(long lastIndex) {
     events.traceLine(() -> "the history is cut after index " + lastIndex);
     cluster.jobs.forgetJobs();
     cluster.committedLog.cutHistory(lastIndex, cluster.jobs::checkEntry);

@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.snapshot.Snapshot;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -44,6 +46,10 @@ final class Server {
   final List<MessageDelay> messageDelays = new ArrayList<>();
   DoubleSupplier replicaSlowdown = () -> 1;
   int proposalLossPercent;
+
+  /** Unless null, changes each committed entry before this server applies it. */
+  Consumer<Entry.Builder> entryChange;
+
   boolean isVoter;
 
   /** Takes effect at the next start. */

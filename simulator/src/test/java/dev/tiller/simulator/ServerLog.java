@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
@@ -18,6 +19,7 @@ import dev.tiller.server.log.storage.MappedSnapshot;
 import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -188,12 +190,25 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     entries.forEach(entry -> recordDelivery(entry.index(), entry.bytes()));
     List<CommittedEntry> passed = entries.subList(skipsNextEntry ? 1 : 0, entries.size());
     skipsNextEntry = false;
+    if (server.entryChange != null) {
+      passed = passed.stream().map(this::changeEntry).toList();
+    }
     // The committed log compares single entries on an undamaged state.
     if (passed.size() > 1 || cluster.logChecker.isDamageExpected()) {
       CommittedLog.compareAppliers(node.getAppliedState(), passed);
     }
     if (!passed.isEmpty()) {
       node.onCommitted(passed);
+    }
+  }
+
+  private CommittedEntry changeEntry(CommittedEntry committed) {
+    try {
+      Entry.Builder entry = Entry.newBuilder().mergeFrom(committed.bytes());
+      server.entryChange.accept(entry);
+      return new CommittedEntry(committed.index(), entry.build().toByteArray());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -211,7 +226,9 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
 
   @Override
   public void onBacklogged(long index, ByteString entry) {
-    node.onBacklogged(index, entry);
+    if (server.entryChange == null) {
+      node.onBacklogged(index, entry);
+    }
   }
 
   @Override

@@ -60,6 +60,6 @@ public final class SealedEntry {
    * #completeEntry}.
    */
   public ClusterState completeState(ClusterState stateAfter) {
-    return stateAfter.addToDigest(offset);
+    return stateAfter.addToDigest(offset).withoutDigestOffset();
   }
 }

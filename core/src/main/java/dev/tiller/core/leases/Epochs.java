@@ -5,6 +5,7 @@ import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
@@ -52,6 +53,27 @@ public final class Epochs {
     info.addTermMarks(
         TermMark.newBuilder().setId(termMarkId).setFirstSequence(proposed.getSequence()));
     commitInfo(proposed, info);
+  }
+
+  /**
+   * Begins an epoch without a forced recovery, because entries after {@code lastKeptSequence} are
+   * dropped. Does nothing if one has begun since, or if {@link #recordHistory} will begin one.
+   */
+  public static void beginEpochAfter(
+      ProposedState proposed, long lastKeptSequence, long epoch, int maxLeaseMillis) {
+    ClusterState state = proposed.getState();
+    if (state.getClusterInfo().getEpoch() != epoch || state.getSequence() > lastKeptSequence) {
+      return;
+    }
+    ClusterInfo.Builder info = createEpochInfo(state, proposed.getWallMillis(), maxLeaseMillis);
+    proposed.skipToSequence(info.getEpochSequence());
+    commitInfo(proposed, info);
+    proposed.recordIncident(
+        Incident.Kind.HISTORY_FORKED,
+        "log",
+        "entries that may have been acknowledged did not apply in the replay up to sequence=%d, so"
+                .formatted(lastKeptSequence)
+            + " the cluster has begun an epoch with a hold");
   }
 
   /**

@@ -9,8 +9,10 @@ import dev.tiller.core.model.AuditRecordList;
 import dev.tiller.core.model.AuditWrite;
 import dev.tiller.core.state.collections.StringMap;
 import io.lacuna.bifurcan.IList;
+import io.lacuna.bifurcan.ISortedMap;
 import io.lacuna.bifurcan.ISortedSet;
 import io.lacuna.bifurcan.List;
+import io.lacuna.bifurcan.SortedMap;
 import io.lacuna.bifurcan.SortedSet;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,11 +28,12 @@ import java.util.zip.InflaterInputStream;
  * The changes by users, oldest first: compressed chunks, and then the records that are in none yet.
  * See journal/audit-log.md.
  *
+ * @param chunksByNumber not a list, because {@code List.set} of Bifurcan changes earlier versions
  * @param openBytes the serialized size of {@code openRecords}
  * @param chunkDigest with {@code openDigest}, the share of the state's digest
  */
 public record AuditLog(
-    IList<AuditChunk> chunks,
+    ISortedMap<Long, AuditChunk> chunksByNumber,
     StringMap<Ownership> ownerships,
     long chunkBytes,
     long chunkDigest,
@@ -43,16 +46,22 @@ public record AuditLog(
   }
 
   static final AuditLog EMPTY =
-      new AuditLog(List.empty(), StringMap.createEmpty(), 0, 0, List.empty(), 0, 0);
+      new AuditLog(new SortedMap<>(), StringMap.createEmpty(), 0, 0, List.empty(), 0, 0);
 
   /** Of the chunks from before feature level 3. No namespace has this name. */
   private static final String UNKNOWN_OWNER = "?";
 
   private static final int BUFFER_BYTES = 8192;
 
+  /** Returns a view of the chunks, oldest first. */
+  public IList<AuditChunk> chunks() {
+    return chunksByNumber.values();
+  }
+
   /** Returns the number of the first open record. */
   public long getFirstOpenNumber() {
-    return chunks.size() == 0 ? 0 : chunks.last().getFirstNumber() + chunks.last().getRecordCount();
+    AuditChunk last = chunks().size() == 0 ? AuditChunk.getDefaultInstance() : chunks().last();
+    return last.getFirstNumber() + last.getRecordCount();
   }
 
   /** Returns the owner that is charged the most. The log must have a chunk. */
@@ -67,7 +76,10 @@ public record AuditLog(
   }
 
   public AuditChunk getChunk(long firstNumber) {
-    return chunks.nth(getChunkIndex(firstNumber));
+    return chunksByNumber
+        .get(firstNumber)
+        .orElseThrow(() ->
+            new InvariantViolationException("no audit chunk has firstNumber=%d", firstNumber));
   }
 
   /** Only the leader compresses, because two versions of zlib may produce different bytes. */
@@ -98,7 +110,7 @@ public record AuditLog(
 
   /** Computes {@link #getDigest} from the records. */
   public long computeDigest() {
-    return chunks.stream().mapToLong(AuditLog::hashRecord).sum() + computeOpenDigest();
+    return chunks().stream().mapToLong(AuditLog::hashRecord).sum() + computeOpenDigest();
   }
 
   public long computeOpenDigest() {
@@ -108,11 +120,10 @@ public record AuditLog(
   public AuditLog applyWrite(AuditWrite write) {
     AuditLog log = this;
     if (write.hasSealedChunk()) {
-      AuditChunk sealed = write.getSealedChunk();
-      log = withOpenRecords(List.empty(), 0, 0).countChunk(chunks.addLast(sealed), sealed, 1);
+      log = withOpenRecords(List.empty(), 0, 0).addChunk(write.getSealedChunk());
     }
     if (write.getDropOldestChunk()) {
-      log = log.countChunk(log.chunks.removeFirst(), log.chunks.first(), -1);
+      log = log.removeChunk(log.chunks().first());
     }
     for (AuditRecord record : write.getRecordsList()) {
       log =
@@ -125,32 +136,24 @@ public record AuditLog(
   }
 
   private AuditLog rewriteChunk(AuditChunk chunk) {
-    long index = getChunkIndex(chunk.getFirstNumber());
-    if (!chunk.getData().isEmpty()) {
-      IList<AuditChunk> updated = chunks.set(index, chunk);
-      return countChunk(updated, chunks.nth(index), -1).countChunk(updated, chunk, 1);
-    }
-    IList<AuditChunk> remaining =
-        index == 0
-            ? chunks.removeFirst()
-            : chunks.slice(0, index).concat(chunks.slice(index + 1, chunks.size()));
-    return countChunk(remaining, chunks.nth(index), -1);
+    AuditLog remaining = removeChunk(getChunk(chunk.getFirstNumber()));
+    return chunk.getData().isEmpty() ? remaining : remaining.addChunk(chunk);
   }
 
-  private long getChunkIndex(long firstNumber) {
-    int index =
-        Collections.binarySearch(
-            chunks.toList(),
-            AuditChunk.newBuilder().setFirstNumber(firstNumber).build(),
-            Comparator.comparingLong(AuditChunk::getFirstNumber));
-    if (index < 0) {
-      throw new InvariantViolationException("no audit chunk has firstNumber=%d", firstNumber);
+  private AuditLog addChunk(AuditChunk chunk) {
+    if (chunksByNumber.contains(chunk.getFirstNumber())) {
+      throw new InvariantViolationException(
+          "two audit chunks have firstNumber=%d", chunk.getFirstNumber());
     }
-    return index;
+    return countChunk(chunksByNumber.put(chunk.getFirstNumber(), chunk), chunk, 1);
+  }
+
+  private AuditLog removeChunk(AuditChunk chunk) {
+    return countChunk(chunksByNumber.remove(chunk.getFirstNumber()), chunk, -1);
   }
 
   /** Returns the log with {@code newChunks}, and with {@code chunk} counted {@code sign} times. */
-  private AuditLog countChunk(IList<AuditChunk> newChunks, AuditChunk chunk, int sign) {
+  private AuditLog countChunk(ISortedMap<Long, AuditChunk> newChunks, AuditChunk chunk, int sign) {
     String owner = chunk.hasOwner() ? chunk.getOwner() : UNKNOWN_OWNER;
     Ownership old = ownerships.getOrDefault(owner, Ownership.NONE);
     long addedBytes = sign * (long) chunk.getData().size();
@@ -172,7 +175,8 @@ public record AuditLog(
   }
 
   private AuditLog withOpenRecords(IList<AuditRecord> records, int byteCount, long digest) {
-    return new AuditLog(chunks, ownerships, chunkBytes, chunkDigest, records, byteCount, digest);
+    return new AuditLog(
+        chunksByNumber, ownerships, chunkBytes, chunkDigest, records, byteCount, digest);
   }
 
   private static long hashRecord(MessageLite record) {

@@ -42,6 +42,7 @@ public final class ClusterState {
   private int readablePartition = ALL_PARTITIONS;
   public ChainHead head = ChainHead.getDefaultInstance();
   public long digest;
+  public DigestOffset digestOffset = DigestOffset.NONE;
   public long lastTaskId;
   public ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
   public HashTrie<String, JobState> jobs = HashTrie.createEmpty(JobState::name, StringMap::hashKey);
@@ -79,6 +80,7 @@ public final class ClusterState {
     readablePartition = source.readablePartition;
     head = source.head;
     digest = source.digest;
+    digestOffset = source.digestOffset;
     lastTaskId = source.lastTaskId;
     clusterInfo = source.clusterInfo;
     jobs = source.jobs;
@@ -352,6 +354,12 @@ public final class ClusterState {
   public ClusterState addToDigest(long sum) {
     ClusterState copy = new ClusterState(this);
     copy.digest += sum;
+    return copy;
+  }
+
+  public ClusterState withoutDigestOffset() {
+    ClusterState copy = new ClusterState(this);
+    copy.digestOffset = DigestOffset.NONE;
     return copy;
   }
 

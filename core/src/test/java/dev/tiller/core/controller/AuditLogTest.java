@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.AuditChunk;
 import dev.tiller.core.model.AuditRecord;
+import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.RecordAudit;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.AuditLog;
 import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
@@ -69,6 +71,37 @@ class AuditLogTest {
         .containsAll(quietSubjects)
         .contains("job-39000")
         .doesNotContain("job-1", "job-20000");
+  }
+
+  @Test
+  void fullLogOfSeveralNamespacesKeepsItsDigest() {
+    fixture.controller.recordStateBudget(16 * 120_000);
+    recordMixedChanges(60);
+
+    AuditLog log = fixture.getState().getAuditLog();
+    assertThat(log.chunks().size()).isGreaterThan(64);
+    assertThat(listSubjects(log)).contains("job-0").doesNotContain("job-1", "job-2001");
+    assertThat(log.getDigest()).isEqualTo(log.computeDigest());
+  }
+
+  @Test
+  void noChunkIsRewrittenWhileAServerMayRunAnEarlierVersion() {
+    fixture.controller.recordStateBudget(16 * 10_000);
+    ClusterInfo.Builder info = fixture.proposed.getState().getClusterInfo().toBuilder();
+    fixture.proposed.commitTransaction(
+        Transaction.newBuilder().setClusterInfo(info.setFeatureLevel(4)).build());
+    recordMixedChanges(20);
+
+    AuditLog log = fixture.getState().getAuditLog();
+    assertThat(listSubjects(log)).doesNotContain("", "job-0");
+    assertThat(log.chunkBytes()).isBetween(10_000L, 25_000L);
+  }
+
+  private void recordMixedChanges(int thousandCount) {
+    for (int round = 0; round < thousandCount * 5; round++) {
+      recordChanges("quiet", 1);
+      recordChanges("busy", 199);
+    }
   }
 
   @Test

@@ -63,6 +63,7 @@ public final class Leadership {
   private final NodeContext context;
   private final PeerTable peers;
   private final long epoch;
+  private final long lastKeptSequence;
   private final Supplier<ClusterState> published;
   private final ProposedState proposed;
   private final CaughtUpPlanners planners;
@@ -81,17 +82,22 @@ public final class Leadership {
   private long proposedNanos;
   private boolean ended;
 
-  /** {@code published} supplies the latest state that another replica has computed too. */
+  /**
+   * @param needsEpoch whether {@code applied} may lack entries on which workers have acted
+   * @param published supplies the latest state that another replica has computed too
+   */
   public Leadership(
       NodeContext context,
       PeerTable peers,
       long term,
       long epoch,
       ClusterState applied,
+      boolean needsEpoch,
       Supplier<ClusterState> published) {
     this.published = published;
     this.context = context;
     this.epoch = epoch;
+    this.lastKeptSequence = needsEpoch ? applied.getSequence() : -1;
     this.peers = peers;
     this.proposed = new ProposedState(applied, context.serverId(), term);
     proposed.deferHashes();
@@ -360,7 +366,9 @@ public final class Leadership {
   }
 
   private void recordHistory() {
-    controller.recordHistory(epoch, context.environment().getMaxLeaseMillis());
+    int maxLeaseMillis = context.environment().getMaxLeaseMillis();
+    Epochs.beginEpochAfter(proposed, lastKeptSequence, epoch, maxLeaseMillis);
+    controller.recordHistory(epoch, maxLeaseMillis);
   }
 
   private void setTime() {

@@ -137,7 +137,7 @@ final class PeerProtocol {
 
   void acquireLeadership(long term, long epoch) {
     ownLogTerm = term;
-    if (replica.getReloadReason() == null && term >= leaderTerm) {
+    if (replica.mayLead(epoch) && term >= leaderTerm) {
       replica
           .startLeadership(term, epoch)
           .getController()
@@ -254,7 +254,7 @@ final class PeerProtocol {
         context.environment().readWallMillis(),
         context.readNanos());
     leaderTerm = term;
-    replica.setLeaderId(leaderId);
+    replica.setLeader(leaderId, term);
     // The forwarder acknowledges a transfer now, and a read that follows must see the new leader.
     nodeStatus = nodeStatus.withLeader(leaderId, term);
     forwarder.setLeader(leaderId, term);
@@ -399,6 +399,10 @@ final class PeerProtocol {
     if (replica.getReloadReason() != null) {
       return "reloading its state from a peer, because " + replica.getReloadReason();
     }
+    String missingEntryAdvice = replica.findMissingEntryAdvice();
+    if (missingEntryAdvice != null) {
+      return missingEntryAdvice;
+    }
     if (!peers.isMember(context.serverId())) {
       return "not a member of the cluster";
     }
@@ -488,11 +492,11 @@ final class PeerProtocol {
         .setSentNanos(nowNanos)
         .setHearsForkedLeader(context.getLog().getStatus().hearsForkedLeader())
         .setSnapshotIndex(context.getLog().getStatus().snapshotIndex());
-    if (replica.getReloadReason() == null) {
+    if (replica.hasCompleteState()) {
       status
           .setAppliedIndex(applied.appliedIndex())
           .setFingerprint(DivergenceDetector.computeFingerprint(applied.state()))
-          .setHead(applied.state().getHead())
+          .setHead(replica.getVerifiedHead())
           .setJobCount(applied.state().getJobCount())
           .setContentBytes(applied.state().getContents().getByteCount())
           .addAllAgreeingServerIds(replica.getDivergence().getAgreeingIds());

@@ -14,7 +14,8 @@ import java.util.TreeMap;
 public final class DivergenceDetector {
   /** A stored snapshot was confirmed by a majority, so a restart discards a transient damage. */
   static final String ADVICE =
-      "; start any server that is down, and restart each server that gives this reason, which"
+      "; start any server that is down, and upgrade any of version 0.4.0 or earlier, whose restart"
+          + " can lose writes. Then restart each server that still gives this reason, which"
           + " reloads its state from its disk. Only if the reason returns, stop all servers and run"
           + " `tiller cluster recover --survivors` with the id of the one whose state to keep";
 
@@ -29,7 +30,12 @@ public final class DivergenceDetector {
   private final Map<Integer, Long> confirmedIndexesByPeer = new HashMap<>();
 
   public static long computeFingerprint(ClusterState state) {
-    return computeFingerprint(state.getHead(), state.getDigest());
+    return computeFingerprint(state.getHead(), getComparedDigest(state));
+  }
+
+  /** Servers of 0.4.0 compare the digest of the log, with their error. */
+  private static long getComparedDigest(ClusterState state) {
+    return state.getDigest() + state.digestOffset.audit();
   }
 
   private static long computeFingerprint(ChainHead head, long digest) {
@@ -38,7 +44,7 @@ public final class DivergenceDetector {
   }
 
   void recordState(long index, ClusterState state) {
-    recordState(index, state.getHead(), state.getDigest());
+    recordState(index, state.getHead(), getComparedDigest(state));
   }
 
   void recordState(long index, ChainHead head, long digest) {

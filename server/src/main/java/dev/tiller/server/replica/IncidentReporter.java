@@ -60,6 +60,12 @@ final class IncidentReporter {
     }
   }
 
+  /** Like {@link #addRejection}, for an entry that has applied against a check. */
+  void addRepair(long index, Incident.Kind kind, String detail) {
+    LOG.warn("repaired the state at index={}: {}", index, detail);
+    unrecordedRejectionsByIndex.put(index, createIncident(kind, "entry:" + index, detail));
+  }
+
   /** A server whose state was damaged may have rejected entries that all others applied. */
   void discardRejections() {
     unrecordedRejectionsByIndex.clear();

@@ -10,6 +10,7 @@ import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.apply.ChainTracker;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.apply.EntryInputs;
 import dev.tiller.core.state.apply.EntrySummary;
@@ -52,18 +53,24 @@ public final class Replica {
 
   private static final String DIGEST_MISMATCH = "its records in memory do not sum to their digest";
   private static final String RESTART_ADVICE = "; a restart reloads them from disk";
+  private static final String MISSING_ENTRY_ADVICE =
+      "; it reloads the state once a majority has that entry. If no server serves, copy their data"
+          + " directories, and run the version that wrote the entry. `tiller cluster recover"
+          + " --survivors` continues without it and all later writes";
 
   private final NodeContext context;
   private final PeerTable peers;
   private final CommandForwarder forwarder;
   private final StatePublisher publisher;
   private final DivergenceDetector divergence = new DivergenceDetector();
+  private final ChainTracker chain = new ChainTracker();
   private final RecentJobs recentJobs = new RecentJobs();
   private final EntryDecoder decoder;
   private final ParallelApplier applier;
   private final StoredTimeline timeline;
   private final ScrubSchedule scrubSchedule;
   private final SnapshotGate snapshotGate;
+  private final RepairGate repairGate;
   private final StateFetcher fetcher;
   private final IncidentReporter incidents;
   private final CoalescedTask acknowledgeTask;
@@ -92,7 +99,9 @@ public final class Replica {
     this.fetcher = new StateFetcher(context, peers);
     this.scrubSchedule = new ScrubSchedule(context, this::handleScrubReport);
     this.snapshotGate =
-        new SnapshotGate(context, peers, divergence, scrubSchedule::requestFullPass);
+        new SnapshotGate(
+            context, peers, divergence, scrubSchedule::requestFullPass, chain::releaseBranchPoints);
+    this.repairGate = new RepairGate(context, peers, divergence, publisher);
     this.incidents = new IncidentReporter(context, this::submitCommand);
     this.acknowledgePacer = new TokenBucket(ACKNOWLEDGE_INTERVAL_NANOS, 4, context.readNanos());
     this.acknowledgeTask =
@@ -148,9 +157,34 @@ public final class Replica {
     return getReloadReason() != null;
   }
 
+  /** Returns false if the state must not be compared with a peer's, or count toward a majority. */
+  public boolean hasCompleteState() {
+    return !isReloading() && chain.getMissingEntryReason() == null;
+  }
+
+  /** Returns what the operator must do if the state lacks a confirmed entry, or null. */
+  public @Nullable String findMissingEntryAdvice() {
+    String reason = chain.getMissingEntryReason();
+    return reason == null ? null : reason + MISSING_ENTRY_ADVICE;
+  }
+
+  /** Only a forced recovery, which raises {@code epoch}, gives up a confirmed entry. */
+  public boolean mayLead(long epoch) {
+    return hasCompleteState() || (!isReloading() && epoch != applied.getClusterInfo().getEpoch());
+  }
+
+  /** Returns the last entry for which this server counts as one of two replicas. */
+  public ChainHead getVerifiedHead() {
+    return (publisher.isSuspended() ? publisher.getState() : applied).getHead();
+  }
+
   public void captureSnapshot(long logIndex, CompletableFuture<SnapshotContent> future) {
     if (isReloading()) {
       future.completeExceptionally(new IOException("the state is being reloaded from a peer"));
+    } else if (chain.hasOpenBranch() || publisher.isSuspended() || !applied.digestOffset.isZero()) {
+      // The snapshot would replace entries that a replay needs to reach the same state.
+      future.completeExceptionally(
+          new IOException("the state at index=%d disagrees with the log".formatted(appliedIndex)));
     } else {
       snapshotGate.holdSnapshot(getApplied(), logIndex, future);
     }
@@ -165,14 +199,19 @@ public final class Replica {
     return leaderId;
   }
 
-  public void setLeaderId(int newLeaderId) {
+  public void setLeader(int newLeaderId, long term) {
     leaderId = newLeaderId;
+    chain.recordLiveTerm(term);
   }
 
   public Leadership startLeadership(long term, long epoch) {
     firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
-    leadership = new Leadership(context, peers, term, epoch, applied, publisher::getState);
+    adoptRepairBetweenEntries(
+        chain.resolveTail(applied, peers.isVoterMajority(id -> id == context.serverId())));
+    leadership =
+        new Leadership(
+            context, peers, term, epoch, applied, chain.needsEpoch(), publisher::getState);
     leadership.getController().queueUnsettledJobs(recentJobs.listJobNames());
     return leadership;
   }
@@ -210,6 +249,8 @@ public final class Replica {
     } else {
       var _ = decoder.takeEntry(entry.index());
       verifyInputsIfAlone(predicted.outcome());
+      trackApplied(
+          entry.index(), List.of(predicted.outcome().entry()), predicted.outcome().state());
       setApplied(entry.index(), predicted.outcome().state());
       context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
       publishEntry(predicted.outcome(), predicted.summary(), entry.bytes());
@@ -217,9 +258,16 @@ public final class Replica {
   }
 
   private void computeOutcomes(List<CommittedEntry> entries) {
-    long startNanos = context.readNanos();
     List<@Nullable DecodedEntry> decoded =
         decoder.takeEntries(entries, context.environment().getPartitionMapper());
+    for (int start = 0, end = entries.size(); start < end; ) {
+      start += applyUntilRepair(entries.subList(start, end), decoded.subList(start, end));
+    }
+  }
+
+  /** Returns the number of entries that it has consumed. A repair outdates the later outcomes. */
+  private int applyUntilRepair(List<CommittedEntry> entries, List<@Nullable DecodedEntry> decoded) {
+    long startNanos = context.readNanos();
     List<ParallelApplier.Batch> batches = new ArrayList<>();
     for (int start = 0; start < entries.size(); ) {
       ClusterState state = batches.isEmpty() ? applied : batches.getLast().outcome().state();
@@ -240,6 +288,22 @@ public final class Replica {
     long nanosPerEntry = (context.readNanos() - startNanos) / entries.size();
     int position = 0;
     for (ParallelApplier.Batch batch : batches) {
+      long index = entries.get(position).index();
+      DecodedEntry first = decoded.get(position);
+      if (batch.outcome() instanceof EntryApplier.Applied) {
+        List<Entry> appliedEntries = new ArrayList<>(batch.entryCount());
+        decoded
+            .subList(position, position + batch.entryCount())
+            .forEach(each -> appliedEntries.add(Objects.requireNonNull(each).entry()));
+        trackApplied(index, appliedEntries, batch.outcome().state());
+      } else if (first != null) {
+        ChainTracker.Repair repair = chain.recordUnapplied(applied, index, first.entry());
+        if (repair != null) {
+          adoptRepair(repair, index);
+          setApplied(index, repair.state());
+          return position + 1;
+        }
+      }
       for (int count = 1; count <= batch.entryCount(); count++, position++) {
         context.environment().recordLatency(Stage.APPLY, nanosPerEntry);
         if (count < batch.entryCount()) {
@@ -251,6 +315,40 @@ public final class Replica {
           adoptOutcome(entries.get(position), decoded.get(position), batch.outcome());
         }
       }
+    }
+    return position;
+  }
+
+  private void trackApplied(long firstIndex, List<Entry> entries, ClusterState stateAfter) {
+    if (!chain.recordApplied(applied, entries, stateAfter)) {
+      return;
+    }
+    repairGate.closeGate(firstIndex, null);
+    if (!stateAfter.digestOffset.isZero()) {
+      incidents.addRepair(
+          firstIndex,
+          Incident.Kind.PRIMARY_REPAIRED,
+          "applied the entry, whose digest lacks a rewrite of the audit log by version 0.3.0 or 0.4.0");
+    }
+  }
+
+  /** A majority must have the resulting state at {@code confirmationIndex} or later. */
+  private void adoptRepair(ChainTracker.Repair repair, long confirmationIndex) {
+    endLeadership();
+    applied = repair.state();
+    snapshotGate.abandonSnapshot("the state was repaired");
+    divergence.clear();
+    timeline.getTimeline().clear();
+    incidents.discardRejections();
+    incidents.addRepair(repair.index(), repair.kind(), repair.detail());
+    repairGate.closeGate(confirmationIndex, applied);
+    var _ = checkFeatureLevel();
+  }
+
+  /** The peers may make the same repair only at the next entry, so comparisons resume there. */
+  private void adoptRepairBetweenEntries(ChainTracker.@Nullable Repair repair) {
+    if (repair != null) {
+      adoptRepair(repair, appliedIndex + 1);
     }
   }
 
@@ -349,13 +447,14 @@ public final class Replica {
 
   private void acknowledgeHead() {
     if (leaderId != 0 && leaderId != context.serverId()) {
-      context.sendMessage(leaderId, PeerMessage.newBuilder().setApplied(applied.getHead()));
+      context.sendMessage(leaderId, PeerMessage.newBuilder().setApplied(getVerifiedHead()));
     }
   }
 
   public void confirmHead(PeerTable.Peer peer, ChainHead head) {
     peer.head = head;
     if (!isReloading()) {
+      adoptRepairBetweenEntries(chain.recordPeerHead(applied, peer.id, head));
       publisher.confirmHead(head);
     }
   }
@@ -370,6 +469,7 @@ public final class Replica {
     String reloadReason = fetcher.endReload();
     applied = snapshot.state();
     appliedIndex = snapshot.appliedIndex();
+    chain.clear();
     snapshotGate.abandonSnapshot("the state was replaced");
     divergence.clear();
     divergence.recordState(appliedIndex, applied);
@@ -400,6 +500,9 @@ public final class Replica {
     fetcher.handleTimers(appliedIndex, nowNanos);
     if (isReloading()) {
       return;
+    }
+    if (repairGate.openIfConfirmed()) {
+      acknowledgeTask.scheduleRun();
     }
     if (peers.isVoterMajority(divergence::isDisagreeing)) {
       startReload("its digest at index=%d differs from the majority's".formatted(appliedIndex));

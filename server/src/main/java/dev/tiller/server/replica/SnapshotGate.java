@@ -24,12 +24,21 @@ final class SnapshotGate {
   private final PeerTable peers;
   private final DivergenceDetector divergence;
   private final Runnable onDamage;
+  private final Runnable onRelease;
   private final SnapshotEncoder encoder = new SnapshotEncoder();
   private @Nullable Capture capture;
 
-  /** {@code onDamage} runs on the replica's thread, if a snapshot finds the state damaged. */
+  /**
+   * On the replica's thread, {@code onDamage} runs if a snapshot finds the state damaged, and
+   * {@code onRelease} when a majority has confirmed a state.
+   */
   SnapshotGate(
-      NodeContext context, PeerTable peers, DivergenceDetector divergence, Runnable onDamage) {
+      NodeContext context,
+      PeerTable peers,
+      DivergenceDetector divergence,
+      Runnable onDamage,
+      Runnable onRelease) {
+    this.onRelease = onRelease;
     this.onDamage = onDamage;
     this.context = context;
     this.peers = peers;
@@ -66,6 +75,7 @@ final class SnapshotGate {
     }
     if (isConfirmed(held.index())) {
       capture = null;
+      onRelease.run();
       ListMapper mapper = chooseMapper(held.index());
       held.future().complete(output -> writeSnapshot(held.snapshot(), output, mapper));
     } else if (context.readNanos() - held.nanos() >= Timeouts.CONFIRMATION_NANOS) {

@@ -9,6 +9,7 @@ import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a state visible to reads, results, grants and assignments once two replicas have computed
@@ -36,6 +37,9 @@ public final class StatePublisher {
   private final Consumer<ClusterState> onPublished;
   private final ArrayDeque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private volatile ClusterState published = ClusterState.EMPTY;
+  private boolean isSuspended;
+  // While publication is suspended: the state that would be published, if that is a later one.
+  private @Nullable ClusterState withheld;
 
   public StatePublisher(
       CommandForwarder forwarder,
@@ -75,6 +79,11 @@ public final class StatePublisher {
       return;
     }
     long sequence = confirmed.state.getSequence();
+    if (isSuspended) {
+      withheld = confirmed.state;
+      unconfirmed.removeIf(entry -> entry.state.getSequence() <= sequence);
+      return;
+    }
     ClusterState previous = published;
     while (!unconfirmed.isEmpty() && unconfirmed.element().state.getSequence() <= sequence) {
       Unconfirmed next = unconfirmed.remove();
@@ -110,8 +119,34 @@ public final class StatePublisher {
         || entry.deletedTokenHashes().stream().anyMatch(hash -> published.findToken(hash) != null);
   }
 
+  boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** {@code replacement} takes the position of all entries so far, unless it is null. */
+  void suspendPublication(@Nullable ClusterState replacement) {
+    isSuspended = true;
+    if (replacement != null) {
+      unconfirmed.clear();
+      withheld = replacement;
+    }
+  }
+
+  void resumePublication() {
+    ClusterState state = withheld;
+    isSuspended = false;
+    withheld = null;
+    if (state != null) {
+      publishWithoutEntries(state);
+    }
+  }
+
   void replaceState(ClusterState state) {
-    unconfirmed.clear();
+    suspendPublication(state);
+    resumePublication();
+  }
+
+  private void publishWithoutEntries(ClusterState state) {
     revocations.recordChange(published, state);
     changeLog.restartAt(state.getSequence());
     publishState(state);

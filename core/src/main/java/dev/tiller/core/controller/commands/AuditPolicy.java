@@ -9,6 +9,7 @@ import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.AuditLog;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -76,7 +77,13 @@ public final class AuditPolicy {
     if (proposed.getWallMillis() - log.chunks().first().getLastRecordedAtMs() > RETENTION_MILLIS) {
       return write.setDropOldestChunk(true).build();
     }
-    if (log.chunkBytes() + log.chunks().size() * CHUNK_OVERHEAD_BYTES > getMaxBytes(state)) {
+    long byteCount = log.chunkBytes() + log.chunks().size() * CHUNK_OVERHEAD_BYTES;
+    if (!FeatureLevels.hasLevel5(state)) {
+      // Earlier servers compute a wrong digest for a rewritten chunk, so evictions wait for level
+      // 5.
+      return write.setDropOldestChunk(byteCount > 2 * getMaxBytes(state)).build();
+    }
+    if (byteCount > getMaxBytes(state)) {
       AuditChunk rewritten = evictRecords(log);
       if (rewritten == null) {
         write.setDropOldestChunk(true);

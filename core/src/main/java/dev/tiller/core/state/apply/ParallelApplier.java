@@ -2,6 +2,7 @@ package dev.tiller.core.state.apply;
 
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.DigestOffset;
 import dev.tiller.core.state.apply.PartitionedEntry.Step;
 import dev.tiller.core.state.collections.ListMapper;
 import java.util.ArrayList;
@@ -102,8 +103,8 @@ public final class ParallelApplier {
     Entry last = entries.getLast().getEntry();
     try {
       ClusterState state = new MergedRun(base, steps, last.getSequence()).applySteps(mapper);
-      return state.digest == last.getDigest()
-          ? state.withHead(EntryApplier.getHeadAfter(last))
+      return state.digest + getOffset(base, entries).getTotal() == last.getDigest()
+          ? finishRun(state, base, entries)
           : null;
     } catch (RuntimeException _) {
       return null;
@@ -162,21 +163,35 @@ public final class ParallelApplier {
       // The serial applier finds the first failure in log order, and describes it.
       return null;
     }
-    return digests.matchPredictions(base.digest)
-        ? state.withHead(EntryApplier.getHeadAfter(entries.getLast().getEntry()))
+    return digests.matchPredictions(base.digest + getOffset(base, entries).getTotal())
+        ? finishRun(state, base, entries)
         : null;
+  }
+
+  /** Entries that change the offset after the first one's base are left to the serial applier. */
+  private static DigestOffset getOffset(ClusterState base, List<PartitionedEntry> entries) {
+    return EntryApplier.getBaseOffset(base, entries.getFirst().getEntry());
+  }
+
+  private static ClusterState finishRun(
+      ClusterState state, ClusterState base, List<PartitionedEntry> entries) {
+    ClusterState finished = state.withHead(EntryApplier.getHeadAfter(entries.getLast().getEntry()));
+    finished.digestOffset = getOffset(base, entries);
+    return finished;
   }
 
   /** Returns whether each entry follows its predecessor, if that has the predicted digest. */
   private static boolean formChain(ClusterState base, List<PartitionedEntry> entries) {
     ClusterState predicted = new ClusterState(base);
+    DigestOffset offset = getOffset(base, entries);
     for (PartitionedEntry partitioned : entries) {
       Entry entry = partitioned.getEntry();
       if (EntryApplier.checkPreconditions(predicted, entry) != null) {
         return false;
       }
       predicted.head = EntryApplier.getHeadAfter(entry);
-      predicted.digest = entry.getDigest();
+      predicted.digest = entry.getDigest() - offset.getTotal();
+      predicted.digestOffset = offset;
     }
     return true;
   }

@@ -44,8 +44,10 @@ public final class PartitionedEntry {
       hasSerialStep |= !step.isPartitionable();
       needsOwnState |= transaction.hasClusterInfo() || transaction.getDeletedWorkerIdsCount() > 0;
     }
-    this.isMergeable = !needsOwnState;
-    this.isPartitionable = !hasSerialStep;
+    // ChainTracker needs the state before such an entry.
+    boolean hasLegacyRewrite = LegacyAuditDigests.hasRewrite(entry);
+    this.isMergeable = !needsOwnState && !hasLegacyRewrite;
+    this.isPartitionable = !hasSerialStep && !hasLegacyRewrite;
   }
 
   public static PartitionedEntry parseFrom(byte[] bytes) throws InvalidProtocolBufferException {

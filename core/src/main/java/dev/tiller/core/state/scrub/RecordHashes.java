@@ -91,7 +91,7 @@ public final class RecordHashes {
     if (next.secrets != state.secrets) {
       replaceRecords(Digests.SECRET_SEED, state.secrets, next.secrets);
     }
-    if (next.auditLog.chunks() != state.auditLog.chunks()) {
+    if (next.auditLog.chunksByNumber() != state.auditLog.chunksByNumber()) {
       replaceRecords(Digests.AUDIT_SEED, state.auditLog.chunks(), next.auditLog.chunks());
     }
     // Two incidents can be equal, so the list has one hash.
