@@ -12,7 +12,8 @@ final class JoiningVoter {
   private final Function<Peer, MembershipChange> createChange;
   private final Completion completion;
   private final int minFeatureLevel;
-  private final long startMillis;
+  private long startMillis;
+  private long fetchedBytes;
   private Peer peer;
   private long roundStartMillis;
   private long roundIndex;
@@ -60,6 +61,14 @@ final class JoiningVoter {
     long roundMillis = node.getMillis() - roundStartMillis;
     startRound();
     return roundMillis <= node.getTiming().getMaxElectionTimeoutMillis();
+  }
+
+  /** A fetch that keeps starting again makes no progress. */
+  void recordFetchProgress(long receivedBytes) {
+    if (receivedBytes > fetchedBytes) {
+      fetchedBytes = receivedBytes;
+      startMillis = node.getMillis();
+    }
   }
 
   boolean isExpired(Replication replication) {

@@ -196,6 +196,12 @@ final class MembershipChanges {
     return true;
   }
 
+  void recordFetchProgress(Peer peer, long receivedBytes) {
+    joiningVoters.stream()
+        .filter(joining -> joining.getPeer().equals(peer))
+        .forEach(joining -> joining.recordFetchProgress(receivedBytes));
+  }
+
   private void checkCatchUp(JoiningVoter joining) {
     Replication replication = leader.findReplication(joining.getPeer());
     if (replication == null) {

@@ -155,6 +155,14 @@ public final class RaftCore {
     return isAhead;
   }
 
+  /** A voter that is being added does not time out while its fetch of a snapshot advances. */
+  public void recordFetchProgress(Peer peer, long receivedBytes) {
+    Leader leader = elections.getLeader();
+    if (leader != null) {
+      leader.getChanges().recordFetchProgress(peer, receivedBytes);
+    }
+  }
+
   /** Describes a snapshot at {@code index}, which is applied and not before the last snapshot. */
   public SnapshotInfo describeSnapshot(long index) {
     return log.describeSnapshot(index);

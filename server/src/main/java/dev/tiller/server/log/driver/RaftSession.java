@@ -169,6 +169,7 @@ final class RaftSession {
       } else if (isDiskStalled(context.readNanos())) {
         sender.refuseRequest(peer, request, "its disk has stalled");
       } else {
+        core.recordFetchProgress(peer, request.getOffset());
         sender.handleRequest(peer, request);
       }
     }

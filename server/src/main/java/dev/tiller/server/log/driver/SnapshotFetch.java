@@ -28,6 +28,14 @@ final class SnapshotFetch {
 
   private static final int MAX_PENDING_CHUNK_COUNT = 2 * SnapshotSender.CHUNKS_PER_REQUEST;
 
+  /**
+   * The chunks double from this size up to the source's own. So the timeouts adapt to a slow link
+   * before repeated chunks have filled it, and have delayed the source's heartbeats.
+   */
+  private static final int FIRST_CHUNK_BYTES = 16 << 10;
+
+  private static final int LAST_DOUBLED_CHUNK_BYTES = 256 << 10;
+
   private final SessionContext context;
   private final Peer source;
   private final long transferId;
@@ -170,7 +178,7 @@ final class SnapshotFetch {
         return;
       }
     } else if (hasData && isAwaitingChunk) {
-      timeouts.recordChunk(context.readNanos() - heardNanos);
+      timeouts.recordChunk((context.readNanos() - heardNanos) * (getMaxChunkBytes() > 0 ? 2 : 1));
     }
     heardNanos = context.readNanos();
     resendCount = 0;
@@ -200,6 +208,12 @@ final class SnapshotFetch {
     }
   }
 
+  /** Returns 0 once the chunks have their full size. */
+  private int getMaxChunkBytes() {
+    long byteCount = offset + FIRST_CHUNK_BYTES;
+    return byteCount <= LAST_DOUBLED_CHUNK_BYTES ? (int) byteCount : 0;
+  }
+
   private void sendRequest() {
     requestedNanos = context.readNanos();
     context.environment.sendFrame(
@@ -211,7 +225,11 @@ final class SnapshotFetch {
                     .setTransferId(transferId)
                     .setIndex(index)
                     .setOffset(offset)
-                    .setExtraChunkCount(resendCount > 0 ? 0 : timeouts.getExtraChunkCount())
+                    .setMaxChunkBytes(getMaxChunkBytes())
+                    .setExtraChunkCount(
+                        resendCount > 0 || getMaxChunkBytes() > 0
+                            ? 0
+                            : timeouts.getExtraChunkCount())
                     .setTimeoutMillis(NANOSECONDS.toMillis(timeouts.getSilenceNanos())))
             .build());
   }

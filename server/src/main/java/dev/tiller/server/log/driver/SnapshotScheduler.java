@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.RaftCore;
+import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.log.driver.LogEnvironment.LogThread;
+import dev.tiller.server.log.storage.SegmentedLog;
 import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.log.storage.StoredSnapshot;
 import java.io.IOException;
@@ -119,12 +121,36 @@ final class SnapshotScheduler {
   private void compactLogIfDue(long nowNanos) {
     while (!earlierSnapshots.isEmpty()) {
       EarlierSnapshot oldest = earlierSnapshots.getFirst();
-      if (nowNanos - oldest.storedNanos() < policy.getRetention().toNanos()
+      if ((nowNanos - oldest.storedNanos() < policy.getRetention().toNanos()
+              || isNeededAfterFetch(oldest.index()))
           && context.storage.getLog().countBytesAfter(oldest.index()) < policy.maxLogBytes()) {
         return;
       }
       compactLog(earlierSnapshots.removeFirst().index());
     }
+  }
+
+  /**
+   * Returns whether a follower that has fetched a snapshot here still receives the entries up to
+   * {@code index}, and those are smaller than another snapshot.
+   */
+  private boolean isNeededAfterFetch(long index) {
+    SegmentedLog log = context.storage.getLog();
+    long snapshotBytes = context.storage.getSnapshots().getLatest().getTransferBytes();
+    boolean isNeeded = false;
+    for (FollowerStatus follower : core.getStatus().followers()) {
+      long sentIndex = sender.getSentIndex(follower.peer());
+      long heldIndex = Math.max(sentIndex, follower.matchIndex());
+      if (follower.matchIndex() >= storedIndex) {
+        sender.forgetSentIndex(follower.peer());
+      }
+      isNeeded |=
+          sentIndex > 0
+              && heldIndex < index
+              && MILLISECONDS.toNanos(follower.silentMillis()) < policy.getRetention().toNanos()
+              && log.countBytesAfter(heldIndex) - log.countBytesAfter(index) <= snapshotBytes;
+    }
+    return isNeeded;
   }
 
   private void compactLog(long index) {

@@ -41,6 +41,9 @@ final class SnapshotSender {
 
   private boolean isSnapshotDeferred;
 
+  /** Of the snapshot that each peer has received whole. */
+  private final Map<Peer, Long> sentIndexesByPeer = new HashMap<>();
+
   SnapshotSender(SessionContext context, RaftOptions.Limits limits) {
     chunkBytes = 2 * limits.maxMessageBytes();
     this.context = context;
@@ -67,6 +70,16 @@ final class SnapshotSender {
             || nowNanos - sendingEndNanos < 0;
     isSnapshotDeferred |= isSending;
     return isSending;
+  }
+
+  /** Returns the index of the last snapshot that {@code peer} has fetched here, or 0. */
+  long getSentIndex(Peer peer) {
+    return sentIndexesByPeer.getOrDefault(peer, 0L);
+  }
+
+  /** Forgets the fetches of {@code peer}, which has caught up. */
+  void forgetSentIndex(Peer peer) {
+    sentIndexesByPeer.remove(peer);
   }
 
   void handleRequest(Peer peer, SnapshotRequest request) {
@@ -113,7 +126,11 @@ final class SnapshotSender {
         || (offset > 0 && request.getIndex() != snapshot.getIndex())) {
       chunk.setRefusal("no snapshot has index=%d offset=%d".formatted(request.getIndex(), offset));
     } else {
-      ByteString data = context.storage.getSnapshots().readChunk(snapshot, offset, chunkBytes);
+      int maxBytes =
+          request.getMaxChunkBytes() > 0
+              ? Math.min(request.getMaxChunkBytes(), chunkBytes)
+              : chunkBytes;
+      ByteString data = context.storage.getSnapshots().readChunk(snapshot, offset, maxBytes);
       chunk.setData(data).setIsLast(offset + data.size() == snapshot.getTransferBytes());
     }
     int extraCount = Math.min(request.getExtraChunkCount(), CHUNKS_PER_REQUEST - 1);
@@ -122,6 +139,9 @@ final class SnapshotSender {
     context.runOnConsensus(() -> {
       if (!hasNext) {
         readingPeers.remove(peer);
+      }
+      if (chunk.getIsLast()) {
+        sentIndexesByPeer.put(peer, snapshot.getIndex());
       }
       if (deferringTransferIds.containsKey(peer)) {
         long nowNanos = context.readNanos();

@@ -18,6 +18,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,8 @@ final class MarkFile {
   private final String namePrefix;
   private final String nameSuffix;
   private final byte[] incarnationBytes;
+  private @Nullable ByteBuffer mapping;
+  private @Nullable Object mappedFileKey;
 
   MarkFile(Path markDirectory, Path dataDirectory, long incarnation, String nameSuffix)
       throws IOException {
@@ -129,9 +132,17 @@ final class MarkFile {
     }
   }
 
-  private static ByteBuffer mapFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
+  /** Only the collector removes a mapping, so a file that is opened again keeps its first one. */
+  private synchronized ByteBuffer mapFile(Path file) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    if (mapping == null
+        || mapping.capacity() != attributes.size()
+        || !attributes.fileKey().equals(mappedFileKey)) {
+      try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+        mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
+      }
+      mappedFileKey = attributes.fileKey();
     }
+    return mapping.duplicate();
   }
 }

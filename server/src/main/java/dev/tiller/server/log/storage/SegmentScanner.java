@@ -2,7 +2,6 @@ package dev.tiller.server.log.storage;
 
 import dev.tiller.raft.model.Position;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +22,6 @@ final class SegmentScanner {
   private final long snapshotIndex;
   private final DetachedSegments detachedSegments;
   private final List<Segment> segments = new ArrayList<>();
-  // Direct, because a read into the heap would copy the bytes twice.
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
   private String damage = "";
   private long lastNonEmptyNumber;
 
@@ -68,17 +65,10 @@ final class SegmentScanner {
     }
   }
 
-  private ByteBuffer resetBuffer(int byteCount) {
-    if (buffer.capacity() < byteCount) {
-      buffer = ByteBuffer.allocateDirect(byteCount);
-    }
-    return buffer.clear().limit(byteCount);
-  }
-
   private void scanFile(Disk disk, String file) throws IOException {
     Segment segment;
     try {
-      segment = Segment.scanFile(disk, file, this::resetBuffer);
+      segment = Segment.scanFile(disk, file, DirectBuffers::borrowBuffer);
     } catch (CorruptionException e) {
       noteDamage(String.valueOf(e.getMessage()));
       return;
@@ -129,7 +119,7 @@ final class SegmentScanner {
     if (keptFiles.isEmpty() && damage.isEmpty() && !files.isEmpty()) {
       // One header stays, so that an empty log is distinguishable from lost files.
       try (Segment last =
-          Segment.scanFile(directory.getDisk(), files.getLast(), this::resetBuffer)) {
+          Segment.scanFile(directory.getDisk(), files.getLast(), DirectBuffers::borrowBuffer)) {
         last.sealAtIndex(0);
       }
       keptFiles.add(files.getLast());

@@ -36,7 +36,6 @@ public final class SegmentedLog implements Closeable {
   private final Executor allocationExecutor;
   private final ConcurrentNavigableMap<Long, Segment> segmentsByFirstIndex =
       new ConcurrentSkipListMap<>();
-  private final ByteBuffer scratch;
 
   /** Keeps reads apart from the removal of records. An append never waits for it. */
   private final Object removalLock = new Object();
@@ -61,7 +60,6 @@ public final class SegmentedLog implements Closeable {
     this.metadata = metadata;
     segmentBytes = options.segmentBytes();
     allocationExecutor = options.allocationExecutor();
-    scratch = ByteBuffer.allocateDirect(Math.min(segmentBytes, MAX_SCRATCH_BYTES));
     lastPosition = snapshot;
     for (Segment segment : segments) {
       segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
@@ -110,6 +108,7 @@ public final class SegmentedLog implements Closeable {
     }
     directory.beginWrite(Target.LOG);
     Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
+    ByteBuffer scratch = DirectBuffers.borrowBuffer(Math.min(segmentBytes, MAX_SCRATCH_BYTES));
     int writtenCount = last == null ? 0 : last.getValue().appendEntries(entries, scratch);
     while (writtenCount < entries.size()) {
       Segment segment = takeSpareSegment();

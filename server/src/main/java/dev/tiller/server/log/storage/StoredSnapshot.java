@@ -25,9 +25,7 @@ public record StoredSnapshot(
   static final StoredSnapshot NONE =
       new StoredSnapshot(SnapshotInfo.getDefaultInstance(), List.of(), 0, 0);
 
-  // A read into the heap would copy the bytes twice.
-  private static final ThreadLocal<ByteBuffer> READ_BUFFER =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(256 << 10));
+  private static final int READ_BYTES = 256 << 10;
 
   /** Returns 0 if there is no snapshot. */
   public long getIndex() {
@@ -162,7 +160,7 @@ public record StoredSnapshot(
       Disk.File file, long startOffset, long endOffset, @Nullable CRC32C bodyChecksum)
       throws IOException {
     var checksum = new CRC32C();
-    ByteBuffer buffer = READ_BUFFER.get();
+    ByteBuffer buffer = DirectBuffers.borrowBuffer(READ_BYTES);
     for (long offset = startOffset; offset < endOffset; offset += buffer.capacity()) {
       file.fillBuffer(
           offset, buffer.clear().limit((int) Math.min(buffer.capacity(), endOffset - offset)));

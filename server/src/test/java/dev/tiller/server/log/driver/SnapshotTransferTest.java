@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,65 @@ class SnapshotTransferTest {
                   || follower.receivedChunkBytes >= 2L * SNAPSHOT_BYTES);
 
       assertThat(follower.receivedChunkBytes).isLessThan(2L * SNAPSHOT_BYTES);
+    }
+  }
+
+  /** N1624. The fetch takes 67 s, and the replay of what was written meanwhile 100 s. */
+  @Test
+  void followerOnASlowLinkCatchesUpAfterOneFetch() throws IOException {
+    var compaction =
+        new CompactionPolicy(1 << 20, Duration.ofSeconds(5), 1 << 30, Duration.ofSeconds(1));
+    try (var cluster = new VirtualTimeCluster(directory, 3, compaction)) {
+      int snapshotBytes = 16 << 20;
+      Server follower = cluster.getServer(3);
+      follower.stop();
+      cluster.getServer(1).listener.snapshotPaddingBytes = snapshotBytes;
+      LongSupplier commitLoad =
+          () -> {
+            cluster.runFor(Duration.ofMillis(500));
+            return cluster.commitValue(75_000);
+          };
+      for (int count = 0; count < 80; count++) {
+        var _ = commitLoad.getAsLong();
+      }
+      follower.inboundBitsPerSecond = 2_000_000;
+      follower.start();
+
+      long value = 0;
+      for (int count = 0; count < 600 && !follower.listener.containsValue(value - 3); count++) {
+        value = commitLoad.getAsLong();
+      }
+
+      assertThat(follower.receivedChunkBytes).isBetween(1L * snapshotBytes, snapshotBytes * 5L / 4);
+      assertThat(follower.listener.containsValue(value - 3)).isTrue();
+    }
+  }
+
+  /** N1628. The larger snapshot takes more than the 10 minutes that a voter has to catch up. */
+  @ParameterizedTest(name = "{0} MiB")
+  @ValueSource(ints = {6, 80})
+  void voterIsAddedOverASlowLink(int snapshotMebibytes) throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      Server added = cluster.getServer(3);
+      cluster.executeOperation(new Operation.RemoveServer(3));
+      compactLogWithout(cluster, added, snapshotMebibytes << 20);
+      added.inboundBitsPerSecond = 1_000_000;
+      added.start();
+
+      var result =
+          cluster
+              .awaitLeader()
+              .log
+              .submitOperation(
+                  ReplicatedLog.ANY_TERM,
+                  new Operation.AddServer(3, Peers.formatAddress(added.member), true));
+      for (int minute = 0; minute < 15 && !result.isDone(); minute++) {
+        cluster.runFor(Duration.ofMinutes(1));
+      }
+
+      assertThat(result)
+          .isCompletedWithValueMatching(
+              finished -> finished.outcome() == Operation.Outcome.APPLIED);
     }
   }
 

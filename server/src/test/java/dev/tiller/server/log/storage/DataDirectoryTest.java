@@ -14,6 +14,8 @@ import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.SnapshotInfo;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +93,27 @@ class DataDirectoryTest {
       assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(expected.size());
       assertLogIsPrefixAfter(snapshotIndex);
     }
+  }
+
+  /** N1625. A server with a full disk opens its directory every second. */
+  @Test
+  void reopeningAllocatesNoNativeBuffer() throws IOException {
+    appendBatch(1, 3, 20);
+    reopenDirectory();
+    long bufferCount = countNativeBuffers();
+
+    for (int count = 0; count < 50; count++) {
+      reopenDirectory();
+    }
+
+    // The collector and other threads may change the count a little.
+    assertThat(countNativeBuffers()).isLessThan(bufferCount + 25);
+  }
+
+  private static long countNativeBuffers() {
+    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .mapToLong(BufferPoolMXBean::getCount)
+        .sum();
   }
 
   @Test
