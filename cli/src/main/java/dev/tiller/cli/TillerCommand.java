@@ -125,7 +125,7 @@ public final class TillerCommand {
         .registerConverter(TaskState.class, text -> Formats.parseEnum(TaskState.class, text))
         .registerConverter(TokenRole.class, text -> Formats.parseEnum(TokenRole.class, text))
         .registerConverter(WorkerStatus.class, text -> Formats.parseEnum(WorkerStatus.class, text))
-        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setParameterExceptionHandler(TillerCommand::reportUsageError)
         .setExecutionExceptionHandler((failure, _, _) -> Failures.reportFailure(failure));
   }
 
@@ -149,8 +149,11 @@ public final class TillerCommand {
     System.out.print(AutoComplete.bash("tiller", createCommandLine()));
   }
 
-  private static int reportUsageError(ParameterException failure) {
+  private static int reportUsageError(ParameterException failure, String[] arguments) {
     CommandLine command = failure.getCommandLine();
+    if (command.getCommand() instanceof ApplyCommand) {
+      ApplyCommand.printUsageFailure(List.of(arguments));
+    }
     PrintWriter error = command.getErr();
     error.println("tiller: " + failure.getMessage());
     CommandLine.UnmatchedArgumentException.printSuggestions(failure, error);

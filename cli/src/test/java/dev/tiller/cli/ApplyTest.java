@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -302,6 +303,33 @@ class ApplyTest {
             .equals("completed"));
     assertThat(cli.runSuccessfully("task", "logs", "values"))
         .isEqualTo(value + "|" + value + "|" + value);
+  }
+
+  /** V3. */
+  @Test
+  void failedApplyPrintsAResultThatIsNotHalted() throws Exception {
+    Path jobs = writeServices("scripted", "r1");
+
+    for (String option : List.of("--var=other=1", "--unknown-option", "--token-file=absent")) {
+      Cli.Result result = cli.runCommand("apply", jobs, option, "--json");
+      assertThat(result.exitCode()).isNotEqualTo(ExitCodes.SUCCESS);
+      assertThat(result.stdout()).isEqualTo("{\"status\":\"refused\"}\n");
+    }
+  }
+
+  /** N1736. */
+  @Test
+  void linkWithoutATargetPrunesNothing() throws Exception {
+    Path jobs = writeServices("linking", "l1");
+    Path shared = writeServices("linked", "l2");
+    Files.createSymbolicLink(jobs.resolve("shared"), shared);
+    Files.createSymbolicLink(jobs.resolve(".editor-lock"), Path.of("absent"));
+    cli.runSuccessfully("apply", jobs, "--var=version=1");
+    Files.move(shared, directory.resolve("moved"));
+
+    assertRefused("cannot follow the link", "apply", jobs, "--var=version=1", "--prune");
+    assertThat(cli.readJson("job", "status", "l2").at("/summary/status").asString())
+        .isEqualTo("running");
   }
 
   private static void assertRefused(String message, Object... arguments) throws Exception {

@@ -206,7 +206,11 @@ final class JobModel {
     applyCommand(
         name,
         change.hasInput()
-            ? Command.newBuilder().setPutJob(Releases.createPut(change.getInput())).build()
+            ? Command.newBuilder()
+                .setPutJob(
+                    Releases.createPut(
+                        before, release.getParameters().getChangeSetId(), change.getInput()))
+                .build()
             : Jobs.stopJob(name, change.getAction() == ReleaseChange.Action.PURGE).build(),
         CommandResult.newBuilder().setJobVersion(audit.getJobVersion()).build());
   }

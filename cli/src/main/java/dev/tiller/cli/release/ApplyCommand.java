@@ -7,6 +7,7 @@ import dev.tiller.cli.release.JobDirectory.LocalJob;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
+import dev.tiller.cli.support.Failures;
 import dev.tiller.cli.support.Output;
 import dev.tiller.client.ReleaseApi;
 import dev.tiller.client.json.InvalidFieldException;
@@ -23,6 +24,7 @@ import dev.tiller.client.model.UploadResponse.CheckedJob;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.server.jobspec.Fields;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,8 +73,37 @@ public final class ApplyCommand implements Callable<Integer> {
   @Mixin final ClientOptions client = new ClientOptions();
   @Mixin final Output output = new Output();
 
+  private boolean isAccepted;
+
+  /**
+   * With {@code --json}, a failure has a result too. Scripts revert by the result's status, and
+   * {@code jq -e} of version 1.6 takes empty input for a match.
+   */
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws InterruptedException {
+    try {
+      return applyDirectory();
+    } catch (IOException | RuntimeException failure) {
+      int exitCode = Failures.reportFailure(failure);
+      if (output.isJson() && !output.hasPrintedResult()) {
+        printFailure(isAccepted || exitCode == ExitCodes.OUTCOME_UNKNOWN ? "unknown" : "refused");
+      }
+      return exitCode;
+    }
+  }
+
+  /** Prints the result of an invalid command line, which picocli may have parsed only in part. */
+  public static void printUsageFailure(List<String> arguments) {
+    if (arguments.contains("--json")) {
+      printFailure("refused");
+    }
+  }
+
+  private static void printFailure(String status) {
+    Output.writeBytes("{\"status\":\"%s\"}\n".formatted(status).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private int applyDirectory() throws IOException, InterruptedException {
     String name = getReleaseName();
     var reader = new JobDirectory(variables.readVariables(), client);
     CompletableFuture<RemoteRelease> firstRead =
@@ -126,6 +157,7 @@ public final class ApplyCommand implements Callable<Integer> {
             client.getClient().execute(ReleaseApi.planApply(name, request)).withDiffs(diffs));
       }
       ReleaseStart start = client.execute(ReleaseApi.applyRelease(name, request));
+      isAccepted = true;
       if (client.idempotency.isExplicit()) {
         // The result may be that of an earlier run, which had another upload.
         upload.close();

@@ -127,7 +127,12 @@ final class JobDirectory {
           }
 
           @Override
-          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
+              throws IOException {
+            // The walk passes a link's own attributes only if it cannot read those of its target.
+            if (attributes.isSymbolicLink() && !isHidden(path)) {
+              throw new CommandException(describeBrokenLink(path));
+            }
             if (!isHidden(path)
                 && JobFileReader.hasJobFileExtension(path)
                 && !VARIABLE_FILE_NAME.matcher(path.getFileName().toString()).matches()
@@ -153,6 +158,17 @@ final class JobDirectory {
     }
     files.sort(null);
     return files;
+  }
+
+  private static String describeBrokenLink(Path link) throws IOException {
+    String cause = "it has changed meanwhile";
+    try {
+      var _ = link.toRealPath();
+    } catch (IOException failure) {
+      cause = Failures.describeFileFailure(failure);
+    }
+    return "cannot follow the link %s -> %s, which may lead to job files: %s; nothing was changed"
+        .formatted(link, Files.readSymbolicLink(link), cause);
   }
 
   private static boolean isHidden(Path path) {

@@ -120,7 +120,13 @@ final class ReleaseViews {
                       : "Apply again to continue, or undo the changes with `%s`\n"
                           .formatted(revert));
           case BLOCKED ->
-              "It continues once the tasks fit. To undo it, use `%s`\n".formatted(revert)
+              (release.detail() == null
+                      ? "It continues once the tasks fit"
+                      : "%s. It continues once another job is done, which may need `%s`"
+                          .formatted(
+                              Formats.escapeControlCharacters(release.detail()),
+                              formatCommand("promote", release)))
+                  + ". To undo it, use `%s`\n".formatted(revert)
                   + (release.jobs().prune() == 0
                       ? ""
                       : "Prunes go last. If a pruned job has the capacity that is needed, stop it with `tiller job stop`\n");

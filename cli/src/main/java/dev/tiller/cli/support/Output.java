@@ -19,8 +19,11 @@ public final class Output {
   @Option(names = "--json", description = "Print the result as JSON.")
   boolean json;
 
+  private boolean hasPrintedResult;
+
   /** Prints {@code result} as one line of JSON, or else the lines that {@code text} returns. */
   public void printResult(Object result, Supplier<String> text) {
+    hasPrintedResult = true;
     writeBytes(
         (json ? Formats.escapeJson(ApiJson.MAPPER.writeValueAsString(result)) + "\n" : text.get())
             .getBytes(UTF_8));
@@ -36,6 +39,10 @@ public final class Output {
 
   public boolean isJson() {
     return json;
+  }
+
+  public boolean hasPrintedResult() {
+    return hasPrintedResult;
   }
 
   public static void writeBytes(byte[] data) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts its applies and reverts
  * @param generation the value for {@link ApplyRequest#expectedGeneration}
- * @param detail why it has halted
+ * @param detail why it has halted, or which refused change blocks it
  * @param maxParallelJobs the present limit; the default one grows with each successful update
  * @param undoNumber a revert restores the jobs to what they were before this apply
  * @param succeededNumber the latest apply or revert that has succeeded

@@ -49,7 +49,7 @@ public final class EquivalentRevisions {
   }
 
   /** Returns the inputs of {@link JobSpecs#computeRevision} that can change a task's result. */
-  private static JobSpec extractWork(JobSpec spec) {
+  static JobSpec extractWork(JobSpec spec) {
     TaskTemplate.Builder task =
         spec.getTask().toBuilder()
             .clearResources()

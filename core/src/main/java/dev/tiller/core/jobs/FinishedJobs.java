@@ -2,6 +2,7 @@ package dev.tiller.core.jobs;
 
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
+import dev.tiller.core.decision.BatchOutcomes;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
@@ -101,6 +102,7 @@ public final class FinishedJobs {
       queue.markDirtyAfter(name, RECHECK_MILLIS);
     } else if (job.slots().size() <= JobEdit.MAX_SLOT_COUNT
         && job.slots().toList().stream().noneMatch(Slot::hasVolume)) {
+      BatchOutcomes.recordOutcome(proposed, job);
       proposed.commitTransaction(write.setDeleteJob(true));
     } else {
       proposed.commitTransaction(write.setJob(job.record().toBuilder().setPurged(true)));

@@ -5,6 +5,7 @@ import static dev.tiller.core.jobs.SlotFlag.STABLE_VACANCY;
 
 import dev.tiller.core.controller.queue.BulkWindow;
 import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.decision.BatchOutcomes;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.jobs.counted.MoveDestinations;
@@ -385,6 +386,7 @@ public final class Reconciler {
     if (record.getPurged()) {
       if (idle) {
         // The remaining slots have volumes, which a new job of this name will use.
+        BatchOutcomes.recordOutcome(proposed, job);
         if (job.slots().size() == 0) {
           proposed.commitTransaction(
               JobWrite.newBuilder()

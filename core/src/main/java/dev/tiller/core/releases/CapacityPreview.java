@@ -60,8 +60,14 @@ public final class CapacityPreview {
     List<String> jobNames = new ArrayList<>();
     List<String> portHolderNames = new ArrayList<>();
     for (ReleaseChange change : check.changes()) {
+      JobState job = state.findVisibleJob(change.getJobName());
+      if (change.getAction() == ReleaseChange.Action.KEEP
+          && (job == null || !change.hasInput() || Releases.isSettled(state, job))) {
+        continue;
+      }
       if (change.hasInput()) {
-        preview.putJob(change);
+        preview.putJob(
+            Releases.createPut(state, check.parameters().getChangeSetId(), change.getInput()));
         jobNames.add(change.getJobName());
       } else if (earlyPruneNamespaces.contains(Namespaces.getNamespace(change.getJobName()))) {
         // Any other pruned job keeps its tasks until those of the release have started.
@@ -122,8 +128,8 @@ public final class CapacityPreview {
     proposed.commitTransaction(transaction.build());
   }
 
-  private void putJob(ReleaseChange change) {
-    PutJob.Builder put = Releases.createPut(change.getInput()).toBuilder();
+  private void putJob(PutJob command) {
+    PutJob.Builder put = command.toBuilder();
     put.getSpecBuilder().getUpdateBuilder().setMaxParallel(0).setCanary(0).setMaxSurge(0);
     decideCommand(Command.newBuilder().setPutJob(put));
   }

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * state. It leaves out the limits that concern several jobs, which {@link ReleaseCheck} tests.
  */
 public final class ChangePreparer {
-  /** The owner's record, and the change of the undo set without its spec. */
-  private static final int BOOKKEEPING_BYTES = 768;
+  /** The owner's record. {@link ReleaseCheck} adds the undo set. */
+  private static final int BOOKKEEPING_BYTES = 448;
 
   /** If {@code problem} is not null, the change is refused. */
   public record Prepared(
@@ -71,6 +71,13 @@ public final class ChangePreparer {
               .formatted(ownerName),
           List.of());
     }
+    ChangeInput.Builder input =
+        Releases.createInput(state, spec)
+            .setKeepCount(put.getKeepCount())
+            .setTakesOwnership(takesOwnership);
+    if (Releases.findDeletedRun(state, releaseName, spec, takesOwnership) != null) {
+      return new Prepared(change.setAction(Action.KEEP).setInput(input), null, List.of());
+    }
     // The other changes may remove what would be a cycle with the present dependencies.
     List<String> oldDependencies = job == null ? List.of() : job.getSpec().getDependsOnList();
     JobSpec.Builder decided = spec.toBuilder().clearDependsOn().addAllDependsOn(oldDependencies);
@@ -85,16 +92,12 @@ public final class ChangePreparer {
     boolean isNew = job == null || job.record().getStopped();
     boolean isSame =
         result.getCode() == Code.UNCHANGED && oldDependencies.equals(spec.getDependsOnList());
-    ChangeInput.Builder input =
-        Releases.createInput(state, spec)
-            .setKeepCount(put.getKeepCount())
-            .setTakesOwnership(takesOwnership);
-    // The uploaded spec is freed, and only an update stores an earlier one in its place.
+    // The uploaded spec is freed.
     input.setAddedBytes(
         StateBudget.getChargeBytes(proposed.getState())
             - oldChargeBytes
             + BOOKKEEPING_BYTES
-            - (isNew || isSame ? input.getSpec().size() : 0));
+            - input.getSpec().size());
     change.setAction(isNew ? Action.CREATE : isSame ? Action.KEEP : Action.UPDATE).setInput(input);
     return new Prepared(change, null, job == null ? List.of() : listWarnings(job, isSame));
   }

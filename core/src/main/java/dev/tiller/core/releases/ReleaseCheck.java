@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import dev.tiller.core.controller.releases.Releases;
+import dev.tiller.core.controller.releases.UndoLog;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
@@ -12,7 +13,9 @@ import dev.tiller.core.model.ReleaseChange.Action;
 import dev.tiller.core.model.ReleaseJob;
 import dev.tiller.core.model.ReleaseParameters;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.releases.ChangeSetState;
 import dev.tiller.core.state.releases.ReleaseStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,15 +74,21 @@ public record ReleaseCheck(
                     .formatted(namespace));
           }
         });
-    Optional.ofNullable(findBudgetRefusal(state, changes)).ifPresent(problems::add);
-    var dependencies = new DependencyGraph(state, changes);
+    if (!isRevert) {
+      Release current =
+          release == null ? Release.newBuilder().setName(releaseName).build() : release;
+      Optional.ofNullable(findBudgetRefusal(state, current, changes)).ifPresent(problems::add);
+    }
+    var dependencies = new DependencyGraph(state, releaseName, changes);
     problems.addAll(dependencies.listCycles());
+    // One batch job that would wait is no reason to leave a bad version on the others.
+    (isRevert ? warnings : problems).addAll(dependencies.listUnmetDependencies());
     warnings.addAll(dependencies.listMissingJobs());
     return new ReleaseCheck(changes, parameters.build(), problems, warnings);
   }
 
   private static @Nullable String findBudgetRefusal(
-      ClusterState state, List<ReleaseChange> changes) {
+      ClusterState state, Release release, List<ReleaseChange> changes) {
     // By the qualified name of no job, which the budget maps to its namespace.
     Map<String, Long> addedBytes = new TreeMap<>();
     for (ReleaseChange change : changes) {
@@ -88,6 +97,10 @@ public record ReleaseCheck(
           change.getInput().getAddedBytes(),
           Long::sum);
     }
+    addedBytes.merge(
+        Namespaces.qualifyName(Namespaces.getNamespace(release.getName()), ""),
+        computeUndoBytes(state, release, changes),
+        Long::sum);
     ClusterState charged = StateBudget.addCharges(state, addedBytes);
     return addedBytes.keySet().stream()
         .filter(name -> addedBytes.getOrDefault(name, 0L) > 0)
@@ -95,6 +108,38 @@ public record ReleaseCheck(
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Returns what an apply adds to the charge of its undo set, and by the versions that it stops.
+   */
+  private static long computeUndoBytes(
+      ClusterState state, Release release, List<ReleaseChange> changes) {
+    var undoLog = new UndoLog(state, release, release.getNumber() + 1);
+    long addedBytes = 0;
+    boolean hasAddition = false;
+    for (ReleaseChange change : changes) {
+      JobState job = state.findVisibleJob(change.getJobName());
+      boolean isOwned = state.getReleases().getOwnerName(job).equals(release.getName());
+      boolean changesJob = change.getAction() != Action.KEEP;
+      if (Releases.isPrune(change)) {
+        changesJob = job != null && isOwned && job.record().getFinishedAtMs() == 0;
+        addedBytes += job != null && changesJob ? StateBudget.chargeSpec(job.getSpec()) : 0;
+      } else if (!changesJob && (isOwned || job == null)) {
+        continue;
+      }
+      UndoLog.Addition addition = undoLog.computeAddition(state, change, changesJob, false);
+      if (addition != null) {
+        undoLog.markAdded(addition);
+        addedBytes += addition.addedBytes();
+        hasAddition = true;
+      }
+    }
+    if (hasAddition && release.getUndoSetClosed()) {
+      ChangeSetState replaced = state.getReleases().findChangeSet(release.getUndoSetId());
+      addedBytes += ChangeSetState.SET_BYTES - ChangeSetState.getChargeBytes(replaced);
+    }
+    return addedBytes;
   }
 
   private static ReleaseParameters.Builder countChanges(
@@ -106,11 +151,7 @@ public record ReleaseCheck(
       ReleaseJob owned = store.jobs().findRecord(change.getJobName());
       omittedCount -= owned != null && owned.getReleaseName().equals(releaseName) ? 1 : 0;
     }
-    return ReleaseParameters.newBuilder()
-        .setChangeCount(changes.size())
-        .setCreateCount(actions.count(Action.CREATE))
-        .setUpdateCount(actions.count(Action.UPDATE))
-        .setPruneCount(actions.count(Action.STOP) + actions.count(Action.PURGE))
+    return Releases.setCounts(ReleaseParameters.newBuilder(), actions)
         .setUnchangedCount(actions.count(Action.KEEP) + omittedCount);
   }
 }

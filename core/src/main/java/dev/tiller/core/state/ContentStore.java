@@ -75,7 +75,7 @@ public final class ContentStore {
    * The same, but it also throws if the chunk has changed. For a chunk in a file that is an {@link
    * IOError}, so that no leader blames a job for the failure of its own disk.
    */
-  ByteString getVerifiedData(ContentId id) {
+  public ByteString getVerifiedData(ContentId id) {
     ChunkData data = getChunk(id).data;
     byte[] bytes = data.readBytes();
     if (data.matchesChecksum(bytes)) {

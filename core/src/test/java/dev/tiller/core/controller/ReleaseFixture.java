@@ -24,12 +24,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Applies releases as the API does, and plays the workers. A command that starts with "bad" fails.
+ * Applies releases as the API does, and plays the workers. A command that starts with "bad" fails,
+ * as do the tasks of {@link #failingSlots}.
  */
 final class ReleaseFixture {
   static final String NAME = "shop";
@@ -42,6 +44,11 @@ final class ReleaseFixture {
 
   /** The most services that lacked a healthy task at once, while they had a task. */
   int maxUnavailableJobCount;
+
+  Predicate<Slot> failingSlots = _ -> false;
+
+  /** Their tasks neither start nor exit. */
+  Predicate<Slot> stalledSlots = _ -> false;
 
   private int uploadCount;
 
@@ -120,10 +127,12 @@ final class ReleaseFixture {
     return runUntilSettled();
   }
 
+  ReleaseCheck checkRevert() {
+    return ReleaseCheck.checkChanges(fixture.getState(), NAME, getRelease().getUndoSetId(), true);
+  }
+
   Release.Status runRevert() {
-    ReleaseCheck check =
-        ReleaseCheck.checkChanges(fixture.getState(), NAME, getRelease().getUndoSetId(), true);
-    assertThat(startRelease(NAME, check, getGeneration()).getCode())
+    assertThat(startRelease(NAME, checkRevert(), getGeneration()).getCode())
         .isIn(Code.APPLIED, Code.UNCHANGED);
     return runUntilSettled();
   }
@@ -164,12 +173,12 @@ final class ReleaseFixture {
       boolean isUpdated = job.record().getStableVersion() != 0 && !job.record().getStopped();
       unavailableCount += isUpdated && job.getSummary().healthyCount() == 0 ? 1 : 0;
       for (Slot slot : job.slots().toList()) {
-        Task task = slot.hasTask() ? Slots.getLiveTask(slot, 0) : null;
+        Task task = slot.hasTask() && !stalledSlots.test(slot) ? Slots.getLiveTask(slot, 0) : null;
         if (task != null && Slots.isStopping(task)) {
           stopping.add(task);
         } else if (task != null && !task.getHealthy()) {
           String command = job.findRevision(task.getRevision()).getSpec().getTask().getCommand(0);
-          (command.startsWith("bad") ? failing : starting).add(task);
+          (command.startsWith("bad") || failingSlots.test(slot) ? failing : starting).add(task);
         }
       }
     }

@@ -8,7 +8,9 @@ import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.ReleaseApi;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.ApplyRequest;
+import dev.tiller.client.model.FieldChange;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.OwnedJob;
 import dev.tiller.client.model.ReleaseStart;
@@ -19,6 +21,7 @@ import dev.tiller.client.model.UploadRequest;
 import dev.tiller.client.model.UploadRequest.UploadedJob;
 import dev.tiller.client.model.UploadResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -136,6 +139,81 @@ class ReleaseApiTest {
       assertThatThrownBy(() -> client.execute(ReleaseApi.listJobs("spanning")))
           .hasMessageContaining("no access to namespace=other");
     }
+  }
+
+  /** N1752. */
+  @Test
+  void differencesOfAnUploadAreBoundedAndNameEachJobsFields() {
+    List<UploadedJob> jobs = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      var job = ApiFixture.defineJob("large-" + index).count(0);
+      jobs.add(new UploadedJob(job.build(), null));
+      api.cluster.execute(Api.putJob(job.env(Map.of("A", "x".repeat(60_000))).build()));
+    }
+
+    UploadResponse response =
+        api.cluster.execute(
+            ReleaseApi.uploadChanges("large", new UploadRequest("1", jobs, null, null, true)));
+    assertThat(ApiJson.MAPPER.writeValueAsBytes(response)).hasSizeLessThan(1_200_000);
+    assertThat(response.results().getFirst().changes().getFirst().oldValue()).hasSize(60_000);
+    assertThat(response.results().getLast().changes())
+        .containsExactly(new FieldChange("env.A", "(60000 characters)", null));
+  }
+
+  /** N1601. */
+  @Test
+  void refusedRevertLeavesTheApplyUnfinished() {
+    uploadJobs("unfinished", "1", defineJob("unfinished"));
+    api.cluster.execute(ReleaseApi.applyRelease("unfinished", new ApplyRequest("1", 1, 0L, null)));
+    awaitSuccess("unfinished");
+    uploadJobs(
+        "unfinished",
+        "2",
+        ApiFixture.defineJob("unplaceable").datacenters(List.of("none")).build());
+    long generation = api.cluster.execute(ReleaseApi.getRelease("unfinished")).generation();
+    api.cluster.execute(
+        ReleaseApi.applyRelease("unfinished", new ApplyRequest("2", 1, generation, null))
+            .withIdempotencyKey("used-by-apply"));
+
+    assertThatThrownBy(() ->
+            api.cluster.execute(
+                ReleaseApi.revertRelease("unfinished", new RevertReleaseRequest(null))
+                    .withIdempotencyKey("used-by-apply")))
+        .hasMessageContaining("another request");
+    assertThat(api.cluster.execute(ReleaseApi.getRelease("unfinished")).status())
+        .isIn(ReleaseStatus.RUNNING, ReleaseStatus.BLOCKED);
+    api.cluster.execute(ReleaseApi.revertRelease("unfinished", new RevertReleaseRequest(null)));
+    awaitSuccess("unfinished");
+  }
+
+  /** N1602. */
+  @Test
+  void uploadAndApplyAreOrderedWritesWithAKey() {
+    String upload =
+        """
+        {"upload_id": "1", "jobs": [{"definition": {"name": "ordered", "command": ["true"], "count": 0}}]}
+        """;
+    String apply = "{\"upload_id\": \"1\", \"change_count\": 1, \"expected_generation\": 0}";
+    api.cluster.execute(
+        Api.putJob(ApiFixture.defineJob("unrelated").count(0).build()).withIdempotencyKey("put"));
+
+    assertThat(sendOrdered("upload", upload, "orphan", "never-sent")).isEqualTo(424);
+    assertThat(sendOrdered("upload", upload, "first", "put")).isEqualTo(200);
+    assertThat(sendOrdered("upload", upload.replace("ordered", "extra"), "put", "first"))
+        .isEqualTo(400);
+    assertThat(sendOrdered("apply", apply, "second", "first")).isEqualTo(200);
+  }
+
+  private static int sendOrdered(String action, String body, String key, String predecessorKey) {
+    return api.sendRequest(
+            "POST",
+            "/v1/releases/ordered/" + action,
+            body,
+            "Idempotency-Key",
+            key,
+            "Tiller-After",
+            predecessorKey)
+        .statusCode();
   }
 
   private static JobDefinition defineJob(String name) {

@@ -31,6 +31,8 @@ final class PendingChanges {
     SHRINK,
     CREATE,
     UPDATE,
+    /** An earlier revert has halted at it, and this one may too. */
+    RETRY,
     /** A late prune whose job has a static port that a submitted change waits for. */
     PORT_PRUNE,
     /** Waits until every other change has succeeded. */
@@ -86,6 +88,13 @@ final class PendingChanges {
 
   private static Phase selectPhase(
       ClusterState state, ReleaseChange change, ReleaseParameters parameters) {
+    if (change.hasInput() && change.getStatus() != ReleaseChange.Status.PENDING) {
+      boolean hasFailed =
+          change.getStatus() == ReleaseChange.Status.FAILED
+              || change.getStatus() == ReleaseChange.Status.REFUSED;
+      // One that is still in progress must count towards the limit before another starts.
+      return hasFailed ? Phase.RETRY : Phase.KEEP;
+    }
     return switch (change.getAction()) {
       case STOP, PURGE ->
           parameters

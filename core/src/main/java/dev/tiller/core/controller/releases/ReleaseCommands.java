@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,9 @@ public final class ReleaseCommands {
 
   private CommandResult stageChanges(ReleaseCommand.Stage command) {
     ChangeSetState set = store.findChangeSet(command.getChangeSetId());
-    if (set != null && !set.isUpload()) {
+    if (command.getChangesCount() == 0) {
+      return Results.UNCHANGED;
+    } else if (set != null && !set.isUpload()) {
       return Results.createError(
           Code.CONFLICT, "this upload of release=%s has been applied already", name);
     } else if (set != null && set.changes().size() + command.getChangesCount() > MAX_CHANGE_COUNT) {
@@ -131,7 +134,13 @@ public final class ReleaseCommands {
 
   private CommandResult startRelease(@Nullable Release stored, ReleaseCommand.Start command) {
     ReleaseParameters parameters = command.getParameters();
-    CommandResult refusal = findStartConflict(name, stored, command.getExpectedGeneration());
+    if (parameters.getRevert() && stored != null && Releases.isReverting(stored)) {
+      return Results.createJobResult(Code.APPLIED, stored.getNumber());
+    }
+    CommandResult refusal =
+        stored != null && revertsCheckedApply(stored, command)
+            ? null
+            : findStartConflict(name, stored, command.getExpectedGeneration());
     if (refusal != null) {
       return refusal;
     } else if (stored == null && store.releases().size() >= MAX_RELEASE_COUNT) {
@@ -140,7 +149,12 @@ public final class ReleaseCommands {
     }
     Release old = Objects.requireNonNullElse(stored, Release.getDefaultInstance());
     ReleaseWrite.Builder write = ReleaseWrite.newBuilder();
-    if (parameters.getRevert()
+    if (old.getGeneration() != command.getExpectedGeneration()) {
+      // The apply may have changed jobs of further namespaces since the check.
+      Set<String> namespaces = new TreeSet<>(parameters.getNamespacesList());
+      namespaces.addAll(old.getParameters().getNamespacesList());
+      parameters = parameters.toBuilder().clearNamespaces().addAllNamespaces(namespaces).build();
+    } else if (parameters.getRevert()
         && parameters.getChangeCount() == 0
         && old.getStatus() == Release.Status.SUCCEEDED) {
       return Results.createJobResult(Code.UNCHANGED, old.getNumber());
@@ -185,6 +199,17 @@ public final class ReleaseCommands {
         .setJobVersion(release.getNumber())
         .setCreated(stored == null)
         .build();
+  }
+
+  /** Each submitted change raises the generation, so a running apply would outpace any check. */
+  private static boolean revertsCheckedApply(Release release, ReleaseCommand.Start command) {
+    long advanceCount = release.getGeneration() - command.getExpectedGeneration();
+    return command.getParameters().getRevert()
+        && !release.getParameters().getRevert()
+        && release.getStatus() != Release.Status.DELETING
+        && command.getParameters().getChangeSetId().equals(release.getUndoSetId())
+        && advanceCount >= 0
+        && advanceCount <= release.getStartedCount();
   }
 
   /** Replaces the undo set, unless the release has not succeeded since that began. */

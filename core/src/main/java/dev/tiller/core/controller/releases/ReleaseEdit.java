@@ -3,10 +3,8 @@ package dev.tiller.core.controller.releases;
 import com.google.common.base.Ascii;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
-import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.ChangeSet;
 import dev.tiller.core.model.ChangeSetWrite;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
@@ -15,8 +13,10 @@ import dev.tiller.core.model.ReleaseOrBuilder;
 import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import java.util.ArrayList;
-import java.util.List;
+import dev.tiller.core.state.StateBudget;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what one step changes in the records of a release, for one transaction. */
 final class ReleaseEdit {
@@ -26,13 +26,18 @@ final class ReleaseEdit {
   private final Release original;
   private final Release.Builder release;
   private final ReleaseWrite.Builder write = ReleaseWrite.newBuilder();
-  private final List<ReleaseChange> changes = new ArrayList<>();
-  private final List<ReleaseChange> undoChanges = new ArrayList<>();
+  private final ChangeSetWrite.Builder changes = ChangeSetWrite.newBuilder();
+  private final ChangeSetWrite.Builder undoChanges = ChangeSetWrite.newBuilder();
+  private final Map<String, ReleaseJob> ownedJobsByName = new LinkedHashMap<>();
+  private final UndoLog undoLog;
+  // What the undo changes so far will add to the charge, less the inputs that they replace.
+  private long addedBytes;
 
   ReleaseEdit(ProposedState proposed, Release original) {
     this.proposed = proposed;
     this.original = original;
     this.release = original.toBuilder();
+    this.undoLog = new UndoLog(proposed.getState(), original, original.getNumber());
   }
 
   ReleaseOrBuilder getRelease() {
@@ -50,13 +55,18 @@ final class ReleaseEdit {
 
   /** Returns the new record. The first failure halts the release. */
   ReleaseChange setChangeStatus(ReleaseChange change, ReleaseChange.Status status, String detail) {
+    ReleaseChange.Builder builder = change.toBuilder();
+    if (status == ReleaseChange.Status.SUCCEEDED) {
+      builder.clearInput().clearFormerJob();
+      markJobFinished(change);
+    }
     ReleaseChange updated =
-        change.toBuilder()
+        builder
             .setStatus(status)
             .setReleaseNumber(release.getNumber())
             .setDetail(Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."))
             .build();
-    changes.add(updated);
+    changes.addPutChanges(updated);
     if (status == ReleaseChange.Status.SUCCEEDED) {
       release.setSucceededCount(release.getSucceededCount() + 1);
       if (change.getAction() != ReleaseChange.Action.KEEP && change.getLimited()) {
@@ -65,11 +75,25 @@ final class ReleaseEdit {
     } else if (status == ReleaseChange.Status.FAILED || status == ReleaseChange.Status.REFUSED) {
       release.setFailedCount(release.getFailedCount() + 1);
       if (!isHalted()) {
-        release.setDetail("job %s: %s".formatted(change.getJobName(), updated.getDetail()));
+        setDetail("job %s: %s".formatted(change.getJobName(), detail));
         setStatus(Release.Status.HALTED);
       }
     }
     return updated;
+  }
+
+  private void markJobFinished(ReleaseChange change) {
+    ReleaseJob owned =
+        ownedJobsByName.getOrDefault(
+            change.getJobName(),
+            proposed.getState().getReleases().jobs().findRecord(change.getJobName()));
+    if (owned != null && owned.getUnfinished() && owned.getJobVersion() == change.getJobVersion()) {
+      ownedJobsByName.put(owned.getJobName(), owned.toBuilder().clearUnfinished().build());
+    }
+  }
+
+  void setDetail(String detail) {
+    release.setDetail(Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
   }
 
   void setStatus(Release.Status status) {
@@ -82,18 +106,17 @@ final class ReleaseEdit {
     }
   }
 
-  /** Gives the job to this release, or in a revert to the owner that {@code input} names. */
-  void putOwnedJob(ReleaseJob.Builder job, ChangeInput input) {
-    Release former = proposed.getState().getReleases().findRelease(input.getFormerOwner());
-    if (!input.hasFormerOwner()) {
-      write.addPutJobs(job.setReleaseName(release.getName()));
-    } else if (former != null
-        && former.getStatus() != Release.Status.DELETING
-        && former
-            .getParameters()
-            .getNamespacesList()
-            .contains(Namespaces.getNamespace(job.getJobName()))) {
-      write.addPutJobs(job.setReleaseName(former.getName()));
+  /** Gives the job to the release that {@code job} names, or to none if that may not own it. */
+  void putOwnedJob(ReleaseJob job) {
+    Release owner = proposed.getState().getReleases().findRelease(job.getReleaseName());
+    if (job.getReleaseName().equals(release.getName())
+        || (owner != null
+            && owner.getStatus() != Release.Status.DELETING
+            && owner
+                .getParameters()
+                .getNamespacesList()
+                .contains(Namespaces.getNamespace(job.getJobName())))) {
+      ownedJobsByName.put(job.getJobName(), job);
     } else {
       removeOwnedJob(job.getJobName());
     }
@@ -108,76 +131,66 @@ final class ReleaseEdit {
 
   /**
    * Records how to return the job that {@code change} has changed to what it was in {@code before}.
-   * An apply after a halt keeps the earlier record, so a revert never restores a partial apply.
+   *
+   * @param changesJob false if only its owner changes
+   * @return why the state budget has no room for that, in which case nothing is recorded; or null
    */
-  void saveUndoChange(ClusterState before, ReleaseChange change) {
+  @Nullable String saveUndoChange(ClusterState before, ReleaseChange change, boolean changesJob) {
     if (release.getParameters().getRevert()) {
-      return;
+      return null;
     }
-    ReleaseCommands.openUndoSet(release, write);
-    ReleaseChange saved =
-        before.getReleases().findChange(release.getUndoSetId(), change.getJobName());
-    ReleaseChange.Builder undo =
-        saved != null && Releases.isPending(saved, release.getNumber())
-            ? saved.toBuilder()
-            : createUndoChange(before, change);
     JobState old = before.findVisibleJob(change.getJobName());
     JobState changed = proposed.getState().findVisibleJob(change.getJobName());
-    if (undo.hasInput()
-        && old != null
-        && changed != null
-        && old.getSpec().getCount() != changed.getSpec().getCount()) {
-      undo.getInputBuilder().setKeepCount(false);
+    boolean changesCount =
+        old != null && changed != null && old.getSpec().getCount() != changed.getSpec().getCount();
+    UndoLog.Addition addition = undoLog.computeAddition(before, change, changesJob, changesCount);
+    if (addition == null) {
+      return null;
     }
-    if (!undo.build().equals(saved)) {
-      undoChanges.add(undo.build());
-      // The step's bound must count what its last transaction will write.
-      proposed.addWork(undoChanges.getLast().getSerializedSize() / Work.LOG_BYTES_PER_UNIT);
+    long totalBytes = addedBytes + addition.addedBytes() - change.getInput().getSerializedSize();
+    ClusterState state = proposed.getState();
+    String refusal =
+        StateBudget.findRefusal(
+            state,
+            StateBudget.addCharges(state, Map.of(release.getName(), totalBytes)),
+            release.getName());
+    if (refusal != null) {
+      return "its definition cannot be saved for a revert: " + refusal;
     }
-  }
-
-  private ReleaseChange.Builder createUndoChange(ClusterState before, ReleaseChange change) {
-    ReleaseChange.Builder undo = ReleaseChange.newBuilder().setJobName(change.getJobName());
-    JobState job = before.findVisibleJob(change.getJobName());
-    if (job == null || job.record().getStopped()) {
-      return undo.setAction(job == null ? ReleaseChange.Action.PURGE : ReleaseChange.Action.STOP);
-    }
-    JobVersion version = job.getCurrentVersion();
-    ChangeInput.Builder input =
-        Releases.createInput(before, before.unpackSpec(version.getSpec()))
-            .setKeepCount(version.getCountOrigin() != JobVersion.CountOrigin.DEFINITION);
-    String ownerName = before.getReleases().getOwnerName(job);
-    if (!ownerName.equals(release.getName())) {
-      input.setFormerOwner(ownerName);
-    }
-    // The job may change before the revert, also if this apply has only taken it.
-    return undo.setAction(
-            Releases.isPrune(change) ? ReleaseChange.Action.CREATE : ReleaseChange.Action.UPDATE)
-        .setJobVersion(version.getVersion())
-        .setRevision(version.getRevision())
-        .setInput(input);
+    addedBytes = totalBytes;
+    ReleaseCommands.openUndoSet(release, write);
+    undoLog.markAdded(addition);
+    ChangeSetWrite added = addition.toWrite();
+    undoChanges.mergeFrom(added);
+    // The step's bound must count what its last transaction will write.
+    proposed.addWork(added.getSerializedSize() / Work.LOG_BYTES_PER_UNIT);
+    return null;
   }
 
   /** Returns whether anything has changed. */
   boolean commitEdit() {
     boolean hasNewStatus = release.getStatus() != original.getStatus();
-    if (changes.isEmpty() && !hasNewStatus) {
+    if (changes.getPutChangesCount() == 0
+        && !hasNewStatus
+        && release.getDetail().equals(original.getDetail())) {
       return false;
     }
     addSetWrite(release.getParameters().getChangeSetId(), changes);
     addSetWrite(release.getUndoSetId(), undoChanges);
     ReleaseCommands.commitWrite(
         proposed,
-        write.setName(release.getName()).setRelease(release).setStatusChanged(hasNewStatus));
+        write
+            .setName(release.getName())
+            .setRelease(release)
+            .addAllPutJobs(ownedJobsByName.values())
+            .setStatusChanged(hasNewStatus));
     return true;
   }
 
-  private void addSetWrite(String setId, List<ReleaseChange> setChanges) {
-    if (!setChanges.isEmpty()) {
+  private void addSetWrite(String setId, ChangeSetWrite.Builder setWrite) {
+    if (setWrite.getPutChangesCount() > 0) {
       write.addSetWrites(
-          ChangeSetWrite.newBuilder()
-              .setSet(ChangeSet.newBuilder().setId(setId).setReleaseName(release.getName()))
-              .addAllPutChanges(setChanges));
+          setWrite.setSet(ChangeSet.newBuilder().setId(setId).setReleaseName(release.getName())));
     }
   }
 }

@@ -7,12 +7,20 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
+import dev.tiller.core.model.ReleaseChange.Action;
 import dev.tiller.core.model.ReleaseChange.Status;
 import dev.tiller.core.model.ReleaseOrBuilder;
+import dev.tiller.core.model.ReleaseParameters;
+import dev.tiller.core.model.ReleaseWrite;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances one apply or revert in bounded steps. Its memory is an index of the change set, which a
@@ -28,6 +36,9 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   /** While it waits for a user or for capacity, which can take days. */
   private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The fewest tasks that a job has lacked outside a rollout, and since when. */
+  private record StartProgress(int unstartedCount, long sinceNanos) {}
+
   /** {@code isCounted} says whether it counts towards the limit of parallel jobs now. */
   private record ActiveChange(ReleaseChange change, boolean isCounted, long observedNanos) {}
 
@@ -38,12 +49,14 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   // The one that was observed longest ago is first.
   private final ArrayDeque<ActiveChange> active = new ArrayDeque<>();
   private final Multiset<Status> activeStatuses = EnumMultiset.create(Status.class);
+  private final Multiset<Action> scannedActions = EnumMultiset.create(Action.class);
+  private final Map<String, StartProgress> startProgressByJob = new HashMap<>();
   private int countedJobCount;
   private int activePruneCount;
   // The first so many of active are from an earlier leader, and are due at once.
   private int unobservedCount;
-  // The next change was refused, and none has ended since.
-  private boolean awaitsRetry;
+  // Why the next change was refused, if none has ended since.
+  private @Nullable String retryReason;
 
   ReleaseRun(ProposedState proposed, ChangeSubmitter submitter, Release release) {
     this.proposed = proposed;
@@ -67,7 +80,10 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
     observeJobs(edit, costLimit);
     boolean mayStartMore = !edit.isHalted() && startChanges(edit, costLimit + maxCost);
     if (!edit.isHalted()) {
-      edit.setStatus(mayStartMore ? Release.Status.RUNNING : computeStatus(edit.getRelease()));
+      Release.Status status =
+          mayStartMore ? Release.Status.RUNNING : computeStatus(edit.getRelease());
+      edit.setStatus(status);
+      edit.setDetail(status == Release.Status.BLOCKED && retryReason != null ? retryReason : "");
     }
     if (edit.commitEdit() || mayStartMore) {
       return 0;
@@ -91,13 +107,40 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
     for (int count = 0; count < SCANNED_CHANGES_PER_STEP && unscannedChanges.hasNext(); count++) {
       ReleaseChange change = unscannedChanges.next();
       proposed.addWork(Work.STEP / 2);
-      if (Releases.isPending(change, release.getNumber())) {
+      boolean isPending = Releases.isPending(change, release.getNumber());
+      if (isPending || change.getReleaseNumber() == release.getNumber()) {
+        scannedActions.add(change.getAction());
+      }
+      if (isPending) {
         pending.addChange(proposed.getState(), change, release.getParameters());
       } else if (change.getReleaseNumber() == release.getNumber() && isActive(change.getStatus())) {
         addActive(change, change.getStatus() != Status.AWAITING_PROMOTION);
         unobservedCount++;
       }
     }
+    if (!unscannedChanges.hasNext()
+        && scannedActions.size() != release.getParameters().getChangeCount()) {
+      correctCounts(release);
+    }
+  }
+
+  /**
+   * The apply that a revert has replaced may have changed further jobs after the revert's check.
+   */
+  private void correctCounts(Release release) {
+    ReleaseParameters checked = release.getParameters();
+    ReleaseParameters.Builder corrected = Releases.setCounts(checked.toBuilder(), scannedActions);
+    int addedCount =
+        corrected.getCreateCount()
+            + corrected.getUpdateCount()
+            - checked.getCreateCount()
+            - checked.getUpdateCount();
+    corrected.setUnchangedCount(Math.max(0, checked.getUnchangedCount() - addedCount));
+    ReleaseCommands.commitWrite(
+        proposed,
+        ReleaseWrite.newBuilder()
+            .setName(release.getName())
+            .setRelease(release.toBuilder().setParameters(corrected)));
   }
 
   private void observeJobs(ReleaseEdit edit, long costLimit) {
@@ -125,7 +168,24 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   }
 
   private ChangeProgress evaluateChange(ReleaseChange change) {
-    return ChangeProgress.evaluateChange(change, proposed.getState().findJob(change.getJobName()));
+    JobState job = proposed.getState().findJob(change.getJobName());
+    ChangeProgress progress = ChangeProgress.evaluateChange(change, job);
+    if (job == null || progress.unstartedCount() == 0) {
+      startProgressByJob.remove(change.getJobName());
+      return progress;
+    }
+    StartProgress best =
+        startProgressByJob.merge(
+            job.name(),
+            new StartProgress(progress.unstartedCount(), proposed.getNowNanos()),
+            (old, current) -> current.unstartedCount() < old.unstartedCount() ? current : old);
+    long deadlineMillis = job.getSpec().getUpdate().getProgressDeadlineMs();
+    return proposed.getNowNanos() - best.sinceNanos()
+            < TimeUnit.MILLISECONDS.toNanos(deadlineMillis)
+        ? progress
+        : ChangeProgress.createFailure(
+            "%d of its %d tasks have not started, and none has for progress_deadline=%d ms"
+                .formatted(progress.unstartedCount(), job.getSpec().getCount(), deadlineMillis));
   }
 
   private void recordProgress(ReleaseEdit edit, ReleaseChange change, ChangeProgress progress) {
@@ -136,13 +196,13 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
     if (isActive(progress.status())) {
       addActive(updated, progress.mayLackTasks());
     } else {
-      awaitsRetry = false;
+      retryReason = null;
     }
   }
 
   /** Returns true if only the bound of this step has ended it. */
   private boolean startChanges(ReleaseEdit edit, long costLimit) {
-    while (!pending.isEmpty() && !awaitsRetry && !edit.isHalted()) {
+    while (!pending.isEmpty() && retryReason == null && !edit.isHalted()) {
       if (Work.readCost(proposed) >= costLimit || proposed.isEntryFull()) {
         return true;
       }
@@ -173,10 +233,11 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
   }
 
   private void startChange(ReleaseEdit edit, ReleaseChange change, boolean isLimited) {
-    CommandResult result = submitter.submitChange(edit, change);
+    ChangeSubmitter.Submission submission = submitter.submitChange(edit, change);
+    CommandResult result = submission.result();
     if (result.getCode() == CommandResult.Code.CONFLICT && !active.isEmpty()) {
       // The active changes may hold a quota for their old and their new tasks.
-      awaitsRetry = true;
+      retryReason = "job %s: %s".formatted(change.getJobName(), result.getMessage());
       return;
     }
     pending.removeNext();
@@ -186,18 +247,23 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
       return;
     }
     JobState job = proposed.getState().findVisibleJob(change.getJobName());
-    ReleaseChange started =
+    // An unchanged job outside a rollout must not keep a change that it may need from starting.
+    boolean isIdle =
+        result.getCode() == CommandResult.Code.UNCHANGED
+            && (job == null || job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED);
+    ReleaseChange.Builder builder =
         change.toBuilder()
-            .clearInput()
             .setStatus(Status.PENDING)
-            .setLimited(isLimited)
+            .setLimited(isLimited && !isIdle)
             .setJobVersion(result.getJobVersion())
-            .setRevision(job == null ? 0 : job.getCurrentVersion().getRevision())
-            .build();
+            .setRevision(job == null ? 0 : job.getCurrentVersion().getRevision());
+    // The next revert needs the input if this one halts.
+    boolean keepsInput =
+        edit.getRelease().getParameters().getRevert()
+            && FeatureLevels.hasLevel5(proposed.getState());
+    ReleaseChange started = (keepsInput ? builder : builder.clearInput()).build();
     recordProgress(
-        edit,
-        started,
-        result.getJobVersion() == 0 ? ChangeProgress.SUCCEEDED : evaluateChange(started));
+        edit, started, submission.isDone() ? ChangeProgress.SUCCEEDED : evaluateChange(started));
   }
 
   private Release.Status computeStatus(ReleaseOrBuilder release) {
@@ -207,10 +273,11 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
       return Release.Status.RUNNING;
     } else if (activeStatuses.contains(Status.BLOCKED)) {
       return Release.Status.BLOCKED;
+    } else if (release.getPromotesCanaries()) {
+      return Release.Status.RUNNING;
     }
-    return release.getPromotesCanaries()
-        ? Release.Status.RUNNING
-        : Release.Status.AWAITING_PROMOTION;
+    // AWAITING_PROMOTION says that only canaries and prunes remain.
+    return retryReason == null ? Release.Status.AWAITING_PROMOTION : Release.Status.BLOCKED;
   }
 
   private void addActive(ReleaseChange change, boolean mayLackTasks) {

@@ -1,6 +1,8 @@
 package dev.tiller.core.controller.releases;
 
+import com.google.common.collect.Multiset;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.core.decision.BatchOutcomes;
 import dev.tiller.core.jobs.JobEdit;
 import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.Job;
@@ -20,8 +22,10 @@ import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.releases.ChangeSetState;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Functions on the records of releases. */
@@ -47,6 +51,22 @@ public final class Releases {
     return release.getStartedCount() - release.getSucceededCount() - release.getFailedCount();
   }
 
+  /** Sets every count but that of the unchanged jobs. */
+  public static ReleaseParameters.Builder setCounts(
+      ReleaseParameters.Builder parameters, Multiset<ReleaseChange.Action> actions) {
+    return parameters
+        .setChangeCount(actions.size())
+        .setCreateCount(actions.count(ReleaseChange.Action.CREATE))
+        .setUpdateCount(actions.count(ReleaseChange.Action.UPDATE))
+        .setPruneCount(
+            actions.count(ReleaseChange.Action.STOP) + actions.count(ReleaseChange.Action.PURGE));
+  }
+
+  /** Returns whether {@code release} rolls a revert, which a further revert only follows. */
+  public static boolean isReverting(Release release) {
+    return release.getParameters().getRevert() && isUnfinished(release);
+  }
+
   /** Returns how many limited changes may be in progress now. */
   public static int getMaxParallelJobs(ReleaseOrBuilder release) {
     ReleaseParameters parameters = release.getParameters();
@@ -61,10 +81,13 @@ public final class Releases {
         Math.max(1, runningCount * MAX_PERCENT / 100));
   }
 
-  /** Returns whether the apply or revert {@code releaseNumber} has yet to submit {@code change}. */
+  /**
+   * Returns whether the apply or revert {@code releaseNumber} has yet to submit {@code change}. A
+   * revert submits again what an earlier one has left without success.
+   */
   public static boolean isPending(ReleaseChange change, long releaseNumber) {
     return change.getStatus() == ReleaseChange.Status.PENDING
-        || (change.getStatus() == ReleaseChange.Status.REFUSED
+        || ((change.getStatus() == ReleaseChange.Status.REFUSED || change.hasInput())
             && change.getReleaseNumber() != releaseNumber);
   }
 
@@ -73,9 +96,7 @@ public final class Releases {
         || change.getAction() == ReleaseChange.Action.PURGE;
   }
 
-  /**
-   * Returns whether the job still has the version that its release submitted, and is rolled out.
-   */
+  /** Returns whether the job still has the version that its release submitted, and that is done. */
   public static boolean isAsSubmitted(ClusterState state, ReleaseJob owned) {
     JobState job = state.findVisibleJob(owned.getJobName());
     if (job == null) {
@@ -85,11 +106,37 @@ public final class Releases {
     Job record = job.record();
     return record.getRunId() == owned.getRunId()
         && record.getVersion() == owned.getJobVersion()
+        && isSettled(state, job);
+  }
+
+  /**
+   * Returns whether a release has seen its last change of {@code job} succeed, and no rollout is
+   * unfinished. Tasks that the job has lost since are no concern of a release.
+   */
+  public static boolean isSettled(ClusterState state, @Nullable JobState job) {
+    ReleaseJob owned = job == null ? null : state.getReleases().jobs().findRecord(job.name());
+    if (job == null || owned == null) {
+      return false;
+    }
+    Job record = job.record();
+    return record.getRunId() == owned.getRunId()
+        && !owned.getUnfinished()
         && record.getQuarantineReason().isEmpty()
         && (!record.hasRollout() || record.getRollout().getStatus() == Rollout.Status.SUCCEEDED);
   }
 
-  /** {@code spec} is unpacked, and has the count that the job will have. */
+  /** Returns the record of the deleted batch run that {@code spec} must not repeat, or null. */
+  public static @Nullable ReleaseJob findDeletedRun(
+      ClusterState state, String releaseName, JobSpec spec, boolean takesOwnership) {
+    ReleaseJob owned = state.getReleases().jobs().findRecord(spec.getName());
+    return owned != null
+            && (takesOwnership || owned.getReleaseName().equals(releaseName))
+            && BatchOutcomes.isDeletedRunOf(state, spec)
+        ? owned
+        : null;
+  }
+
+  /** {@code spec} has the count that the job will have. */
   public static ChangeInput.Builder createInput(ClusterState state, JobSpec spec) {
     return ChangeInput.newBuilder()
         .setSpec(spec.toBuilder().clearRestartId().build().toByteString())
@@ -99,10 +146,12 @@ public final class Releases {
         .setMemoryMib(countSlots(state, spec) * spec.getTask().getResources().getMemoryMib());
   }
 
-  public static PutJob createPut(ChangeInput input) {
+  /** {@code input} is of a change in the set {@code setId}. The result's spec is unpacked. */
+  public static PutJob createPut(ClusterState state, String setId, ChangeInput input) {
+    ChangeSetState set = Objects.requireNonNull(state.getReleases().findChangeSet(setId), setId);
     try {
       return PutJob.newBuilder()
-          .setSpec(JobSpec.parseFrom(input.getSpec()))
+          .setSpec(set.unpackSpec(JobSpec.parseFrom(input.getSpec())))
           .setKeepCount(input.getKeepCount())
           .build();
     } catch (InvalidProtocolBufferException exception) {

@@ -1,6 +1,7 @@
 package dev.tiller.core.jobs.schedule;
 
 import dev.tiller.core.controller.queue.JobQueue;
+import dev.tiller.core.decision.BatchOutcomes;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpecs;
@@ -64,7 +65,9 @@ public final class Dependencies {
     if (dependency == null && job.record().getAwaitedChildrenList().contains(name)) {
       failureReason = "dependency %s was purged".formatted(name);
     } else if (dependency == null) {
-      recordWait("waiting for job %s, which does not exist".formatted(name));
+      if (!BatchOutcomes.hasCompletedInRelease(state, name, job)) {
+        recordWait("waiting for job %s, which does not exist".formatted(name));
+      }
     } else if (JobSpecs.isTemplate(dependency.getSpec())) {
       checkTemplate(dependency);
     } else if (dependency.getSpec().getType() != JobType.BATCH) {

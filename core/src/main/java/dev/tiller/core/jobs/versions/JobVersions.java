@@ -388,7 +388,7 @@ public final class JobVersions {
         : source.getCountOrigin();
   }
 
-  static boolean isRestartOf(JobSpec newer, JobSpec older) {
+  public static boolean isRestartOf(JobSpec newer, JobSpec older) {
     return newer.getRestartId() != older.getRestartId() && hasSameTasks(newer, older);
   }
 

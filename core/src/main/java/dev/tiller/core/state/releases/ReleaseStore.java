@@ -124,9 +124,10 @@ public record ReleaseStore(
           ChangeSetState empty =
               ChangeSetState.createEmpty(
                   Objects.requireNonNull(updated == null ? old : updated).record());
-          (updated == null ? empty : updated)
-              .changes()
-              .forEachChangedHash((old == null ? empty : old).changes(), visitor);
+          ChangeSetState first = Objects.requireNonNullElse(old, empty);
+          ChangeSetState second = Objects.requireNonNullElse(updated, empty);
+          second.changes().forEachChangedHash(first.changes(), visitor);
+          second.chunks().forEachChangedHash(first.chunks(), visitor);
         });
   }
 
@@ -153,12 +154,17 @@ public record ReleaseStore(
 
   private static Iterable<ReleaseWrite> listSetWrites(ChangeSetState set) {
     // The first write creates an empty set too. A change can have 256 KiB.
+    Iterable<ChangeSetWrite.Builder> writes =
+        Iterables.concat(
+            List.of(ChangeSetWrite.newBuilder()),
+            Iterables.transform(
+                Iterables.partition(set.changes(), 16),
+                group -> ChangeSetWrite.newBuilder().addAllPutChanges(group)),
+            Iterables.transform(
+                Iterables.partition(set.chunks(), 64),
+                group -> ChangeSetWrite.newBuilder().addAllPutChunks(group)));
     return Iterables.transform(
-        Iterables.concat(List.of(List.<ReleaseChange>of()), Iterables.partition(set.changes(), 16)),
-        group ->
-            ReleaseWrite.newBuilder()
-                .addSetWrites(
-                    ChangeSetWrite.newBuilder().setSet(set.record()).addAllPutChanges(group))
-                .build());
+        writes,
+        write -> ReleaseWrite.newBuilder().addSetWrites(write.setSet(set.record())).build());
   }
 }

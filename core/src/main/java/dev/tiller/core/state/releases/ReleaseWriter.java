@@ -1,6 +1,7 @@
 package dev.tiller.core.state.releases;
 
 import dev.tiller.core.model.ChangeSet;
+import dev.tiller.core.model.ChangeSetChunk;
 import dev.tiller.core.model.ChangeSetWrite;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
@@ -75,12 +76,16 @@ public final class ReleaseWriter {
   private void writeSet(ChangeSetWrite write) {
     ChangeSet record = write.getSet();
     ChangeSetState old = sets.get(record.getId());
-    RecordTable<ReleaseChange> changes =
-        (old == null ? ChangeSetState.createEmpty(record) : old).changes();
+    ChangeSetState base = old == null ? ChangeSetState.createEmpty(record) : old;
+    RecordTable<ReleaseChange> changes = base.changes();
     for (ReleaseChange change : write.getPutChangesList()) {
       changes = changes.withRecord(change.getJobName(), change);
     }
-    replaceSet(record.getId(), new ChangeSetState(record, changes));
+    RecordTable<ChangeSetChunk> chunks = base.chunks();
+    for (ChangeSetChunk chunk : write.getPutChunksList()) {
+      chunks = chunks.withRecord(chunk.getId(), chunk);
+    }
+    replaceSet(record.getId(), new ChangeSetState(record, changes, chunks));
   }
 
   private void replaceSet(String id, @Nullable ChangeSetState set) {

@@ -111,7 +111,9 @@ public final class ReleaseEndpoints {
             .withParameters(EXPECTED_NUMBER)
             .buildJson(
                 Acknowledgement.class,
-                exchange -> Results.submitAndAcknowledge(exchange, createHalt(exchange))),
+                exchange ->
+                    submitCommand(
+                        exchange, "halt_release", ReleaseCommand.newBuilder().setHalt(EMPTY))),
         defineRoute(
                 "POST",
                 PATH + "/promote",
@@ -159,10 +161,6 @@ public final class ReleaseEndpoints {
     return Command.newBuilder()
         .setRelease(command.setName(getReleaseName(exchange)))
         .setAudit(AuditRecord.newBuilder().setAction(auditAction));
-  }
-
-  static Command.Builder createHalt(Exchange exchange) {
-    return createCommand(exchange, "halt_release", ReleaseCommand.newBuilder().setHalt(EMPTY));
   }
 
   private static CompletableFuture<Acknowledgement> submitCommand(

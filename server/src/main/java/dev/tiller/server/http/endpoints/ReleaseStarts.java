@@ -10,6 +10,7 @@ import dev.tiller.core.controller.releases.ReleaseCommands;
 import dev.tiller.core.controller.releases.Releases;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.model.ReleaseCommand;
@@ -28,12 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an apply or a revert as a whole, and then plans or starts it. */
 final class ReleaseStarts {
-  private static final int HALT_ITEM_NUMBER = 1;
   private static final int MAX_MISSING_SECRET_COUNT = 20;
   private static final int MAX_DIFF_COUNT = 1_000;
 
@@ -66,41 +67,24 @@ final class ReleaseStarts {
     long generation = Fields.requirePresent("expected_generation", request.expectedGeneration());
     return startRelease(
         exchange,
-        exchange.prepareWrite(state -> {
-          ReleaseCheck check = checkUpload(exchange, state, request);
-          return new CheckedStart(check, generation);
-        }),
+        state -> new CheckedStart(checkUpload(exchange, state, request), generation),
         maxParallelJobs);
   }
 
   static CompletableFuture<ReleaseStart> revertRelease(Exchange exchange) {
     int maxParallelJobs =
         parseMaxParallelJobs(exchange.parseBody(RevertReleaseRequest.class).maxParallelJobs());
-    // The halt is always submitted, so that a repeat of this request cannot halt its own revert.
-    CompletableFuture<CheckedStart> checked =
-        exchange
-            .readState(state -> requireNoRunningRevert(exchange, state))
-            .thenCompose(_ ->
-                exchange
-                    .getSubmitter()
-                    .submitItem(ReleaseEndpoints.createHalt(exchange), HALT_ITEM_NUMBER))
-            .thenCompose(_ -> exchange.prepareWrite(state -> checkRevert(exchange, state)));
-    return startRelease(exchange, checked, maxParallelJobs);
+    return startRelease(exchange, state -> checkRevert(exchange, state), maxParallelJobs);
   }
 
-  private static Release requireNoRunningRevert(Exchange exchange, ClusterState state) {
-    Release release = ReleaseEndpoints.requireRelease(exchange, state);
-    if (release.getParameters().getRevert() && release.getStatus() == Release.Status.RUNNING) {
-      throw new ProblemException(
-          409, "release=%s is being reverted already".formatted(release.getName()));
-    }
-    return release;
-  }
-
+  /** Submits one command, so a refusal has had no effect. */
   private static CompletableFuture<ReleaseStart> startRelease(
-      Exchange exchange, CompletableFuture<CheckedStart> checked, int maxParallelJobs) {
+      Exchange exchange, Function<ClusterState, CheckedStart> checkStart, int maxParallelJobs) {
     // An earlier attempt of this request may be what fails the check.
-    return checked
+    return exchange
+        .getSubmitter()
+        .awaitPredecessor()
+        .thenCompose(_ -> exchange.prepareWrite(checkStart))
         .thenApply(ReleaseStarts::requireNoProblem)
         .thenCompose(start -> submitStart(exchange, start, maxParallelJobs))
         .exceptionallyCompose(failure ->
@@ -174,14 +158,22 @@ final class ReleaseStarts {
         check.changes().stream()
             .filter(ReleaseChange::hasInput)
             .flatMap(change ->
-                MissingSecrets.listWarnings(state, Releases.createPut(change.getInput()).getSpec())
+                MissingSecrets.listWarnings(state, createPut(state, check, change).getSpec())
                     .stream()
                     .map(warning -> "job %s: %s".formatted(change.getJobName(), warning)))
             .limit(MAX_MISSING_SECRET_COUNT);
-    List<String> problems = Stream.concat(check.problems().stream(), missingSecrets).toList();
+    // A revert that has begun continues, so its repeat is not refused.
+    List<String> problems =
+        Releases.isReverting(release)
+            ? List.of()
+            : Stream.concat(check.problems().stream(), missingSecrets).toList();
     return new CheckedStart(
         new ReleaseCheck(check.changes(), check.parameters(), problems, check.warnings()),
         release.getGeneration());
+  }
+
+  private static PutJob createPut(ClusterState state, ReleaseCheck check, ReleaseChange change) {
+    return Releases.createPut(state, check.parameters().getChangeSetId(), change.getInput());
   }
 
   /** The problems and the plan name jobs and quotas of each namespace. */
@@ -199,7 +191,9 @@ final class ReleaseStarts {
         check.problems(),
         check.warnings(),
         check.changes().stream()
-            .filter(change -> change.getAction() != ReleaseChange.Action.KEEP)
+            .filter(change ->
+                change.getAction() != ReleaseChange.Action.KEEP
+                    || blockedReasons.containsKey(change.getJobName()))
             .sorted(Comparator.comparing(ReleaseChange::getJobName))
             .map(change ->
                 ReleaseViews.renderPlannedChange(
@@ -211,16 +205,15 @@ final class ReleaseStarts {
   private static Map<String, List<FieldChange>> listDiffs(
       Exchange exchange, ClusterState state, ReleaseCheck check) {
     Map<String, List<FieldChange>> diffs = new TreeMap<>();
+    var boundedDiffs = new BoundedDiffs();
     for (ReleaseChange change :
         ImmutableList.sortedCopyOf(
             Comparator.comparing(ReleaseChange::getJobName), check.changes())) {
       JobState job = state.findVisibleJob(change.getJobName());
       if (job != null && change.hasInput() && diffs.size() < MAX_DIFF_COUNT) {
-        exchange.checkRequestIsOpen();
         diffs.put(
             job.name(),
-            ReleaseUploads.listChanges(
-                exchange, state, job, Releases.createPut(change.getInput())));
+            boundedDiffs.listChanges(exchange, state, job, createPut(state, check, change)));
       }
     }
     return diffs;

@@ -10,7 +10,6 @@ import dev.tiller.client.model.UploadRequest;
 import dev.tiller.client.model.UploadRequest.UploadedJob;
 import dev.tiller.client.model.UploadResponse;
 import dev.tiller.client.model.UploadResponse.CheckedJob;
-import dev.tiller.core.controller.commands.Submissions;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespaces;
@@ -26,7 +25,6 @@ import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.NamespaceScope;
 import dev.tiller.server.inputs.MissingSecrets;
 import dev.tiller.server.jobspec.Fields;
-import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +40,8 @@ final class ReleaseUploads {
 
   /** {@code requestBytes} depends on the request alone, so a repeat has the same commands. */
   private record ParsedJob(PutJob put, String fingerprint, boolean hasImageTag, int requestBytes) {}
+
+  private record ParsedPart(List<CompletableFuture<ParsedJob>> jobs, List<String> prunedNames) {}
 
   private final Exchange exchange;
   private final String releaseName;
@@ -71,24 +71,52 @@ final class ReleaseUploads {
 
   static CompletableFuture<UploadResponse> uploadChanges(Exchange exchange, ImageResolver images) {
     var uploads = new ReleaseUploads(exchange, exchange.parseBody(UploadRequest.class));
-    return exchange.runValidation(true, () -> uploads.checkAndStore(images));
+    return exchange
+        .getSubmitter()
+        .awaitPredecessor()
+        .thenCompose(_ -> exchange.prepareWrite(_ -> uploads.parsePart(images)))
+        .thenCompose(part -> uploads.checkAndStore(part.jobs(), part.prunedNames()));
   }
 
-  private CompletableFuture<UploadResponse> checkAndStore(ImageResolver images) {
-    List<CompletableFuture<ParsedJob>> jobs =
+  private ParsedPart parsePart(ImageResolver images) {
+    return new ParsedPart(
         Fields.parseList(
             "jobs",
             request.jobs(),
             Api.MAX_BATCH_SIZE,
             (_, job) ->
-                CompletableFuture.completedFuture(job).thenCompose(_ -> parseJob(images, job)));
-    List<String> prunedNames =
-        Fields.parseList("prune", request.prune(), Api.MAX_BATCH_SIZE, this::qualifyPrunedJob);
+                CompletableFuture.completedFuture(job).thenCompose(_ -> parseJob(images, job))),
+        Fields.parseList("prune", request.prune(), Api.MAX_BATCH_SIZE, this::qualifyPrunedJob));
+  }
+
+  private CompletableFuture<UploadResponse> checkAndStore(
+      List<CompletableFuture<ParsedJob>> jobs, List<String> prunedNames) {
     return CompletableFuture.allOf(jobs.toArray(CompletableFuture[]::new))
         .handle((_, _) -> true)
         .thenCompose(_ -> exchange.prepareWrite(state -> checkChanges(state, jobs, prunedNames)))
-        .thenCompose(isValid -> isValid ? submitStages(0) : CompletableFuture.completedFuture(true))
-        .thenApply(_ -> new UploadResponse(results));
+        .thenCompose(isValid ->
+            submitStages(isValid && !exchange.getSubmitter().isKeyReused() ? 0 : stages.size()))
+        .thenCompose(_ ->
+            Boolean.TRUE.equals(request.listChanges())
+                ? exchange.prepareWrite(state -> listChanges(state, jobs))
+                : CompletableFuture.completedFuture(results))
+        .thenApply(UploadResponse::new);
+  }
+
+  /** Runs last, so that no request holds the old values while it waits for the log. */
+  private List<CheckedJob> listChanges(
+      ClusterState state, List<CompletableFuture<ParsedJob>> jobs) {
+    var diffs = new BoundedDiffs();
+    for (int index = 0; index < jobs.size(); index++) {
+      CheckedJob result = results.get(index);
+      PutJob put = result.problem() == null ? jobs.get(index).join().put() : null;
+      JobState stored = put == null ? null : state.findVisibleJob(put.getSpec().getName());
+      if (put != null && stored != null) {
+        List<FieldChange> changes = diffs.listChanges(exchange, state, stored, put);
+        results.set(index, new CheckedJob(result.action(), null, result.warnings(), changes));
+      }
+    }
+    return results;
   }
 
   private CompletableFuture<ParsedJob> parseJob(ImageResolver images, UploadedJob job) {
@@ -127,7 +155,7 @@ final class ReleaseUploads {
         checkJob(state, preparer, job.join());
       }
     }
-    prunedNames.forEach(name -> addChange(preparer.preparePrune(name), name.length(), null));
+    prunedNames.forEach(name -> addChange(preparer.preparePrune(name), name.length()));
     return results.stream().allMatch(result -> result.problem() == null);
   }
 
@@ -142,24 +170,10 @@ final class ReleaseUploads {
         preparer.preparePut(job.put(), Boolean.TRUE.equals(request.takeOwnership()));
     ReleaseChange.Builder change = prepared.change();
     change.getInputBuilder().setFingerprint(job.fingerprint()).setHasImageTag(job.hasImageTag());
-    JobState stored = state.findVisibleJob(change.getJobName());
-    addChange(
-        prepared,
-        job.requestBytes(),
-        stored != null && Boolean.TRUE.equals(request.listChanges())
-            ? listChanges(exchange, state, stored, job.put())
-            : null);
+    addChange(prepared, job.requestBytes());
   }
 
-  static List<FieldChange> listChanges(
-      Exchange exchange, ClusterState state, JobState stored, PutJob put) {
-    return JobSpecFormatter.listChanges(
-        state.unpackSpec(stored.getSpec()),
-        Submissions.getEffectiveSpec(state, put),
-        exchange.getVisibility()::filterSpec);
-  }
-
-  private void addChange(Prepared prepared, int requestBytes, @Nullable List<FieldChange> changes) {
+  private void addChange(Prepared prepared, int requestBytes) {
     if (prepared.problem() != null) {
       addProblem(new ProblemException(409, prepared.problem()));
       return;
@@ -177,7 +191,7 @@ final class ReleaseUploads {
             ReleaseAction.valueOf(prepared.change().getAction().name()),
             null,
             prepared.warnings().isEmpty() ? null : prepared.warnings(),
-            changes));
+            null));
   }
 
   private void addProblem(Throwable failure) {
@@ -188,15 +202,19 @@ final class ReleaseUploads {
     results.add(new CheckedJob(null, problem, null, null));
   }
 
-  private CompletableFuture<Boolean> submitStages(int index) {
+  /** The request's own key is recorded last, so that a successor follows every stage. */
+  private CompletableFuture<?> submitStages(int index) {
     if (index == stages.size()) {
-      return CompletableFuture.completedFuture(true);
+      return exchange.getSubmitter().hasKeyOrPredecessor()
+          ? submitStage(ReleaseCommand.Stage.newBuilder().setChangeSetId(setId), 0)
+          : CompletableFuture.completedFuture(true);
     }
+    return submitStage(stages.get(index), index + 1).thenCompose(_ -> submitStages(index + 1));
+  }
+
+  private CompletableFuture<?> submitStage(ReleaseCommand.Stage.Builder stage, int itemNumber) {
     ReleaseCommand.Builder command =
-        ReleaseCommand.newBuilder().setName(releaseName).setStage(stages.get(index));
-    return exchange
-        .getSubmitter()
-        .submitItem(Command.newBuilder().setRelease(command), index + 1)
-        .thenCompose(_ -> submitStages(index + 1));
+        ReleaseCommand.newBuilder().setName(releaseName).setStage(stage);
+    return exchange.getSubmitter().submitItem(Command.newBuilder().setRelease(command), itemNumber);
   }
 }

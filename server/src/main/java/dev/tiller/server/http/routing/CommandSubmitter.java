@@ -74,6 +74,17 @@ public final class CommandSubmitter {
         });
   }
 
+  public boolean hasKeyOrPredecessor() {
+    return request.hasKeyOrPredecessor();
+  }
+
+  /**
+   * Returns whether this server knows of another request with the key, which the leader refuses.
+   */
+  public boolean isKeyReused() {
+    return request.hasRecordOfOtherHash(node.getLocalState(), 0);
+  }
+
   /** Returns this server's record of the result of an earlier write with the same key, if any. */
   public @Nullable CommandResult findEarlierResult(int itemNumber) {
     return request.findResult(node.getLocalState(), itemNumber);

@@ -107,7 +107,9 @@ public final class ReleaseViews {
     return renderChange(
         change,
         status,
-        change.hasInput() ? 0 : change.getJobVersion(),
+        status == ReleaseChangeStatus.PENDING || status == ReleaseChangeStatus.REFUSED
+            ? 0
+            : change.getJobVersion(),
         status == ReleaseChangeStatus.BLOCKED && job != null
             ? job.record().getBlockedReason()
             : change.getDetail());
@@ -134,10 +136,13 @@ public final class ReleaseViews {
   }
 
   public static OwnedJob renderJob(ClusterState state, ReleaseJob owned) {
+    // A record of level 4 lacks the digest that a deleted job ran, so a moved tag would be a guess.
+    boolean comparesDigest =
+        owned.getTaskHash() != 0 || state.findVisibleJob(owned.getJobName()) != null;
     return new OwnedJob(
         Namespaces.getLocalName(owned.getJobName()),
         Namespaces.getNamespace(owned.getJobName()),
         Releases.isAsSubmitted(state, owned) ? emptyToNull(owned.getFingerprint()) : null,
-        owned.getHasImageTag());
+        owned.getHasImageTag() && comparesDigest);
   }
 }
