@@ -19,10 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -323,19 +321,85 @@ record SandboxTest(User user) {
   }
 
   @Test
-  @ExpectedToFail("N383: a task must hide a path before its start, and cannot resolve it")
   void taskStartsBesideAnUnresponsiveHiddenPath() throws Exception {
-    var hasStarted = new AtomicBoolean();
     runBesideStalledMount(() -> {
       runOnMachine("ln -s ../stalled/x 'read only/hidden directory'");
-      gateway.launchTask(createTask("", "touch started"));
-      Thread.sleep(Duration.ofSeconds(3));
-      hasStarted.set(Files.exists(getStartedFile()));
+
+      assertThat(gateway.runTask(addHostVolume(createTask("", "true"))).getStopReason())
+          .isEqualTo(StopReason.COMPLETED);
       return null;
     });
-    gateway.waitForEnd(lastTaskId);
+  }
 
-    assertThat(hasStarted).isTrue();
+  @Test
+  void taskStartsBesideAnUnresponsiveVolumeOfAnotherNamespace() throws Exception {
+    runBesideStalledMount(
+        "exposed/private",
+        () -> {
+          gateway.runTask(
+              createTask("", "ls '%s/exposed/private' 2>&1".formatted(workerDirectory)));
+
+          assertThat(gateway.readStdout(lastTaskId)).contains("Permission denied");
+          return null;
+        });
+  }
+
+  @Test
+  void hostVolumeOfAnotherNamespaceIsHiddenAlsoAfterItsReplacement() throws Exception {
+    runOnMachine("echo invoice >exposed/private/file");
+    String file = "'%s/exposed/private/file'".formatted(workerDirectory);
+    gateway.runTask(createTask("", "cat " + file).setJobName("billing/job"));
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("invoice\n");
+
+    gateway.launchTask(
+        createTask(
+            "",
+            "cat %s; touch started; while [ -e started ] || [ -e %s ]; do sleep .05; done"
+                .formatted(file, file)));
+    runWhileTaskWaits("cd exposed; rm -r private; mkdir private; touch private/file");
+
+    gateway.waitForEnd(lastTaskId);
+    assertThat(gateway.readStdout(lastTaskId)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 'mv app moved; cd moved/maps; exec'",
+    "tools, 'mv app moved; cd moved/maps; exec'",
+    "'', 'cd app/maps; exec unshare --map-current-user --mount'"
+  })
+  void hiddenFileIsHiddenAgainAfterTheTaskHasChangedItsMounts(String image, String prefix)
+      throws Exception {
+    runOnMachine("touch 'read only/hidden file'");
+    String script =
+        "touch \"$0\"; while [ -e \"$0\" ] || [ -s \"hidden file\" ]; do sleep .05; done";
+    TaskLaunch.Builder launch =
+        addHostVolume(
+            createTask(
+                image, "%s sh -c '%s' \"$TILLER_TASK_DIR/started\"".formatted(prefix, script)));
+    launch.getTemplateBuilder().getVolumesBuilder(0).setPath("app/maps");
+    gateway.launchTask(launch);
+
+    runWhileTaskWaits("cd 'read only'; echo secret >new; mv new 'hidden file'");
+
+    assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void laterHiddenFileIsHiddenBelowASubPathThatIsALink(String image) throws Exception {
+    runOnMachine("cd exposed; rm -rf keys current; mkdir keys; ln -s keys current");
+    String script = "touch started; while [ -e started ] || [ -s keys/hidden ]; do sleep .05; done";
+    TaskLaunch.Builder launch = createTask(image, script);
+    launch
+        .getTemplateBuilder()
+        .addVolumes(
+            VolumeMount.newBuilder().setHostVolume("shared").setSubPath("current").setPath("keys"));
+    gateway.launchTask(launch);
+
+    runWhileTaskWaits("echo secret >exposed/keys/hidden");
+
+    assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
   }
 
   /** The monitor must not access a volume's source, which could also block. */
@@ -359,6 +423,10 @@ record SandboxTest(User user) {
   }
 
   private void runBesideStalledMount(Callable<?> action) throws Exception {
+    runBesideStalledMount("stalled", action);
+  }
+
+  private void runBesideStalledMount(String path, Callable<?> action) throws Exception {
     assumeTrue(Linux.isRoot() && Files.exists(Path.of("/dev/fuse")));
     runOnMachine(
         "mkdir -p stalled; cd 'read only'; rm -rf 'hidden directory'; touch 'hidden file'");
@@ -367,13 +435,13 @@ record SandboxTest(User user) {
         "exec 3<>/dev/fuse; mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0,allow_other"
             + " stalled \"$0\"; echo mounted; read _";
     Process fuseServer =
-        new ProcessBuilder("sh", "-ec", mountScript, workerDirectory + "/stalled").start();
+        new ProcessBuilder("sh", "-ec", mountScript, workerDirectory + "/" + path).start();
     try (var _ = fuseServer.getOutputStream()) {
       assumeTrue("mounted".equals(fuseServer.inputReader(UTF_8).readLine()));
       action.call();
     } finally {
       fuseServer.waitFor();
-      runOnMachine("umount -cl \"$0/stalled\" || :; rm -f 'read only/hidden directory'");
+      runOnMachine("umount -cl \"$0/%s\" || :; rm -f 'read only/hidden directory'".formatted(path));
     }
   }
 

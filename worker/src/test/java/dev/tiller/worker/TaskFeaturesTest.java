@@ -1281,7 +1281,8 @@ record TaskFeaturesTest(User user) {
     gateway.runTask(shipper);
 
     assertThat(gateway.readStdout(lastTaskId)).isEqualTo("logged\n");
-    assertThat(worker.tokenFile.resolveSibling("exposed").toFile().list()).containsExactly("a");
+    assertThat(worker.tokenFile.resolveSibling("exposed").toFile().list())
+        .containsExactlyInAnyOrder("a", "private");
     assertThat(worker.dataDirectory.resolve("tasks/logs/x")).doesNotExist();
     assertThat(Path.of("/shipped")).doesNotExist();
     assertThat(worker.listCapabilities()).contains("host_volume.logs", "host_volume.shared");

@@ -87,7 +87,7 @@ final class TestWorker implements AutoCloseable {
     dataDirectory = directory.resolve("it's a " + "long".repeat(25));
     gateway.issueCredentials("w1").writeTo(dataDirectory.resolve("tls"));
     tokenFile = Files.writeString(directory.resolve("token"), "secret");
-    for (String name : List.of("exposed", "read only")) {
+    for (String name : List.of("exposed", "exposed/private", "read only")) {
       Files.setAttribute(Files.createDirectory(directory.resolve(name)), "unix:mode", 0777);
     }
     classPath = dropsRoot ? copyClassPath(directory) : System.getProperty("java.class.path");

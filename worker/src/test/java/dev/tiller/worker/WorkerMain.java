@@ -59,6 +59,10 @@ public final class WorkerMain {
                         new HostVolume(
                             new HostPath(tokenFile.resolveSibling("read only"), true),
                             List.of("*")),
+                        "private",
+                        new HostVolume(
+                            new HostPath(tokenFile.resolveSibling("exposed/private"), false),
+                            List.of("billing")),
                         "logs",
                         new HostVolume(
                             new HostPath(Path.of(arguments[0], "tasks/logs"), true),

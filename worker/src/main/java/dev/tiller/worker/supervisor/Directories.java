@@ -3,9 +3,11 @@ package dev.tiller.worker.supervisor;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.worker.supervisor.process.Linux;
 import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,10 @@ import java.util.Objects;
 
 /** Creates and deletes directories whose content a task or a job's author may control. */
 public final class Directories {
+  interface PathAction {
+    void accessPath(Path path) throws IOException;
+  }
+
   private static final int PRIVATE_MODE = 0700;
   private static final int PUBLIC_MODE = 0755;
   private static final int TEMPORARY_MODE = 01777;
@@ -75,6 +81,24 @@ public final class Directories {
       createBelow(base, mountPoint);
     } else if (!Files.isRegularFile(mountPoint, NOFOLLOW_LINKS)) {
       Files.createFile(mountPoint);
+    }
+  }
+
+  /**
+   * Gives {@code action} a path to {@code relativePath} whose directory a running task cannot
+   * redirect. It follows no link, and opens no file, which could be a FIFO.
+   */
+  static void accessBelow(Linux.DirectoryHandle base, Path relativePath, PathAction action)
+      throws IOException {
+    String name = relativePath.getName(0).toString();
+    if (relativePath.getNameCount() == 1) {
+      action.accessPath(base.resolveFile(name));
+      return;
+    } else if (!Files.isDirectory(base.resolveFile(name), NOFOLLOW_LINKS)) {
+      throw new NotDirectoryException(name);
+    }
+    try (Linux.DirectoryHandle child = base.openEntry(name)) {
+      accessBelow(child, relativePath.subpath(1, relativePath.getNameCount()), action);
     }
   }
 

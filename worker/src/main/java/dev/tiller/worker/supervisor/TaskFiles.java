@@ -1,6 +1,6 @@
 package dev.tiller.worker.supervisor;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.InlineFile;
@@ -11,10 +11,8 @@ import dev.tiller.worker.supervisor.sandbox.ContainerMounts;
 import dev.tiller.worker.supervisor.sandbox.UserIds;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -63,11 +61,10 @@ public record TaskFiles(TaskContext task, UserIds owner) {
     }
     Path path = task.getTaskDirectory().relativize(resolvePath(file));
     Path staged = task.getTaskDirectory().resolve(RenderedFiles.STAGED_FILE);
-    try (DirectoryStream<Path> stream = Files.newDirectoryStream(task.getTaskDirectory())) {
+    try (var directory = new Linux.DirectoryHandle(task.getTaskDirectory())) {
       writeFile(staged, file);
       owner.changeOwner(task.settings(), staged);
-      var source = (SecureDirectoryStream<Path>) stream;
-      moveFile(source, Objects.requireNonNull(staged.getFileName()), source, path);
+      Directories.accessBelow(directory, path, target -> Files.move(staged, target, ATOMIC_MOVE));
     } finally {
       Files.deleteIfExists(staged);
     }
@@ -105,19 +102,6 @@ public record TaskFiles(TaskContext task, UserIds owner) {
       file.setLength(content.size());
     } finally {
       Linux.closeDescriptor(descriptor);
-    }
-  }
-
-  private static void moveFile(
-      SecureDirectoryStream<Path> source, Path name, SecureDirectoryStream<Path> target, Path path)
-      throws IOException {
-    if (path.getNameCount() == 1) {
-      source.move(name, target, path);
-      return;
-    }
-    try (SecureDirectoryStream<Path> child =
-        target.newDirectoryStream(path.getName(0), NOFOLLOW_LINKS)) {
-      moveFile(source, name, child, path.subpath(1, path.getNameCount()));
     }
   }
 

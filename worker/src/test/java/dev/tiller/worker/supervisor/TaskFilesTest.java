@@ -4,16 +4,20 @@ import static dev.tiller.worker.Launches.addVariable;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.tiller.core.model.EnvFile;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.sandbox.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +83,23 @@ final class TaskFilesTest {
         .isThrownBy(() -> files.replaceFile(file.setContent(placeholder.repeat(3)).build()))
         .withMessageContaining("template a: the inserted variables total more than");
     assertThat(task.getWorkDirectory().resolve("a")).hasSize(1 << 20);
+  }
+
+  @Test
+  void replacementDoesNotWaitForAFifoInPlaceOfItsDirectory(@TempDir Path root) throws IOException {
+    var task =
+        new TaskContext(
+            createLaunch(1).build(),
+            ExecSettings.newBuilder().setRootless(true).build(),
+            new WorkerDirectory(root));
+    var files = new TaskFiles(task, new UserIds(0, 0));
+    files.createWorkDirectory();
+    Programs.runProgram(List.of("mkfifo", "" + task.getWorkDirectory().resolve("conf")));
+    InlineFile file = InlineFile.newBuilder().setPath("conf/app").build();
+
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(20),
+        () -> assertThatIOException().isThrownBy(() -> files.replaceFile(file)));
   }
 
   @Test

@@ -28,6 +28,8 @@ public final class Linux {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int O_WRONLY_NONBLOCK = 0x801;
   private static final int O_PATH = 0x200000;
+  private static final int O_NOFOLLOW =
+      System.getProperty("os.arch").matches("aarch64|ppc.*") ? 0x8000 : 0x20000;
   private static final int F_GETLK = 5;
   private static final short F_WRLCK = 1;
   private static final int FLOCK_BYTES = 32;
@@ -127,7 +129,20 @@ public final class Linux {
     private final int descriptor;
 
     public DirectoryHandle(Path directory) throws IOException {
-      descriptor = openPath(directory, O_PATH);
+      this(openPath(directory, O_PATH));
+    }
+
+    private DirectoryHandle(int descriptor) {
+      this.descriptor = descriptor;
+    }
+
+    /** Follows no link: the result then refers to the link itself. Never waits for a FIFO. */
+    public DirectoryHandle openEntry(String name) throws IOException {
+      return new DirectoryHandle(openPath(resolveFile(name), O_PATH | O_NOFOLLOW));
+    }
+
+    int getDescriptor() {
+      return descriptor;
     }
 
     public Path getPath() {

@@ -1,16 +1,12 @@
 package dev.tiller.worker.supervisor.sandbox;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.common.collect.Lists;
+import dev.tiller.worker.supervisor.sandbox.PathResolver.Resolution;
 import dev.tiller.worker.supervisor.volumes.TaskVolumes.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,16 +20,10 @@ final class ContainerLayout {
   /** {@code target} has no links. {@code source} is null for a new file system. */
   private record Mount(@Nullable Path source, Path target) {}
 
-  /** {@code visitedPaths} are all that were looked up on the way to {@code path}. */
-  private record Resolution(Path path, List<Path> visitedPaths) {}
-
-  private static final Path ROOT = Path.of("/");
-  private static final int MAX_LINK_COUNT = 40;
-
   private final List<Mount> mounts = new ArrayList<>();
 
   ContainerLayout(Path rootfs) {
-    mounts.add(new Mount(rootfs, ROOT));
+    mounts.add(new Mount(rootfs, Path.of("/")));
   }
 
   void addMount(@Nullable Path source, Path path) throws IOException {
@@ -99,33 +89,8 @@ final class ContainerLayout {
     return 0;
   }
 
-  /** As in runc, a component that does not exist is kept. */
   private Resolution resolvePath(Path path) throws IOException {
-    Deque<Path> components = new ArrayDeque<>(Lists.newArrayList(path));
-    List<Path> visitedPaths = new ArrayList<>();
-    Path resolved = ROOT;
-    int linkCount = 0;
-    while (!components.isEmpty()) {
-      Path next = resolved.resolve(components.removeFirst());
-      if (next.endsWith("..")) {
-        resolved = requireNonNullElse(resolved.getParent(), ROOT);
-      } else if (!next.endsWith(".")) {
-        visitedPaths.add(next);
-        Path source = findResolvedSource(next);
-        if (source == null || !Files.isSymbolicLink(source)) {
-          resolved = next;
-          continue;
-        } else if (++linkCount > MAX_LINK_COUNT) {
-          throw new IOException(
-              "the image's %s has too many levels of symbolic links".formatted(path));
-        }
-        // Unlike the link's own bytes, the parsed text has no trailing or repeated slashes.
-        Path target = Path.of(Files.readSymbolicLink(source).toString());
-        Lists.newArrayList(target).reversed().forEach(components::addFirst);
-        resolved = target.isAbsolute() ? ROOT : resolved;
-      }
-    }
-    return new Resolution(resolved, visitedPaths);
+    return PathResolver.resolvePath(path, this::findResolvedSource);
   }
 
   private @Nullable Path findResolvedSource(Path path) {

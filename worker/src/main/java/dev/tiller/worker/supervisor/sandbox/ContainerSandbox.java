@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -181,14 +180,6 @@ public final class ContainerSandbox implements Sandbox {
   /** Returns the log of one "runc exec", which is on a tmpfs, as runc sees it. */
   public static String getExecLog(long execId) {
     return BUNDLE + "/state/exec-" + execId + ".log";
-  }
-
-  /** Returns the mount points that runc will bind into the container, as runc sees them. */
-  static List<Path> listStagedMounts(TaskContext task, TaskCommand command) throws IOException {
-    Path bundle = task.getSandboxDirectory(command).resolve("bundle");
-    try (Stream<Path> mounts = Files.list(bundle.resolve("mounts"))) {
-      return mounts.map(mount -> Path.of(BUNDLE).resolve(bundle.relativize(mount))).toList();
-    }
   }
 
   private List<String> createExecCommand(List<String> arguments, long execId) {

@@ -61,6 +61,10 @@ public record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> group
     return hasHostId(userMappings, hostUserId);
   }
 
+  public boolean hasHostGroup(long hostGroupId) {
+    return hasHostId(groupMappings, hostGroupId);
+  }
+
   private static boolean hasHostId(List<IdMapping> mappings, long id) {
     return mappings.stream()
         .anyMatch(range -> id >= range.hostId() && id < range.hostId() + range.size());

@@ -30,9 +30,10 @@ public final class HostPaths {
   /** Returns the real paths to hide below {@code source}, none of which contains another. */
   public static List<Path> listHiddenPaths(TaskContext task, Path source) throws IOException {
     List<Path> paths = new ArrayList<>(List.of(task.directory().root()));
+    var resolver = new HiddenPathResolver();
     for (String hidden : task.settings().getHiddenPathsList()) {
       if (!task.settings().getOwnedPathsList().contains(hidden)) {
-        paths.add(resolveLinks(Path.of(hidden)));
+        paths.add(resolver.resolvePath(Path.of(hidden)).path());
       }
     }
     paths.removeIf(path -> !isBelow(path, source) || !Files.exists(path));
@@ -46,7 +47,7 @@ public final class HostPaths {
     return Files.exists(path) ? path.toRealPath() : path;
   }
 
-  private static boolean isBelow(Path path, Path ancestor) {
+  static boolean isBelow(Path path, Path ancestor) {
     return path.startsWith(ancestor) && !path.equals(ancestor);
   }
 }

@@ -71,6 +71,8 @@ public final class HostSandbox implements Sandbox {
     List<Volume> volumes = listVolumes();
     var root = new RootFileSystem(directory);
     addHostDirectories(root, volumes);
+    var resolver = new HiddenPathResolver();
+    ForeignVolumes.listHiddenPaths(task, resolver).forEach(path -> hidePath(root, path));
     addPrivateDirectories(root);
     for (HostPath exposed : settings.getExposedPathsList()) {
       if (HostPaths.hasGainedLink(exposed)) {
@@ -85,7 +87,7 @@ public final class HostSandbox implements Sandbox {
       root.addHostPath(path, path, exposed.getReadOnly() || unpacksForContainer());
     }
     for (String hidden : settings.getHiddenPathsList()) {
-      root.hidePath(HostPaths.resolveLinks(Path.of(hidden)));
+      hidePath(root, resolver.resolvePath(Path.of(hidden)));
     }
     hideUnsearchableAncestor(root, task.directory().root());
     root.hidePath(task.directory().root());
@@ -132,6 +134,18 @@ public final class HostSandbox implements Sandbox {
     String script = createEnvironment().createExecScript(arguments);
     Files.writeString(input, "export TERM=%s\n%s".formatted(TERMINAL_TYPE, script));
     return createUnprivilegedShell();
+  }
+
+  private void hidePath(RootFileSystem root, HiddenPathResolver.HiddenPath hidden) {
+    if (hidden.isUnresponsive()) {
+      logger.warn(
+          "task {} gets no access to {}, which holds a path to hide and does not respond",
+          task.getId(),
+          hidden.path());
+      root.denyDirectory(hidden.path());
+    } else {
+      root.hidePath(hidden.path());
+    }
   }
 
   private TaskEnvironment createEnvironment() {

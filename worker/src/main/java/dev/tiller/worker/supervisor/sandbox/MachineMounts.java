@@ -2,9 +2,7 @@ package dev.tiller.worker.supervisor.sandbox;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.io.ByteStreams;
 import dev.tiller.worker.supervisor.process.Linux;
@@ -13,10 +11,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -25,8 +20,6 @@ import java.util.Set;
  * that agent's exit. Thread-safe.
  */
 public final class MachineMounts {
-  private record Mount(String device, String root, String mountPoint) {}
-
   private static final int SEEK_SET = 0;
   private static final MethodHandle LSEEK =
       Linux.linkFunction("lseek", JAVA_INT, JAVA_LONG, JAVA_INT);
@@ -36,10 +29,10 @@ public final class MachineMounts {
 
   /** Throws if a task would get the directory that a mount at or above {@code source} covers. */
   public static void checkVisible(Path source) throws IOException {
-    Set<Mount> machineMounts = parseTable(readMachineTable());
-    Set<Mount> ownMounts = parseTable(Files.readAllBytes(Path.of("/proc/self/mountinfo")));
-    for (Mount mount : Sets.difference(machineMounts, ownMounts)) {
-      String mountPoint = MountTable.unescapeField(mount.mountPoint());
+    Set<MountEntry> machineMounts = Set.copyOf(MountEntry.parseTable(readMachineTable()));
+    Set<MountEntry> ownMounts = Set.copyOf(MountEntry.readTable("self"));
+    for (MountEntry mount : Sets.difference(machineMounts, ownMounts)) {
+      String mountPoint = mount.mountPoint().toString();
       if ((HostPaths.resolveLinks(source) + "/").startsWith(mountPoint + "/")) {
         throw new IOException(
             "%s was mounted after the supervisor's start, below a mount that is not shared; drain the worker and end its supervisor"
@@ -52,16 +45,5 @@ public final class MachineMounts {
     return Linux.callFunction(LSEEK, 0, 0L, SEEK_SET) == 0
         ? ByteStreams.toByteArray(MACHINE_TABLE)
         : new byte[0];
-  }
-
-  private static Set<Mount> parseTable(byte[] table) {
-    Set<Mount> mounts = new HashSet<>();
-    for (String line : Splitter.on('\n').split(new String(table, UTF_8))) {
-      List<String> fields = Splitter.on(' ').splitToList(line);
-      if (fields.size() > 4) {
-        mounts.add(new Mount(fields.get(2), fields.get(3), fields.get(4)));
-      }
-    }
-    return mounts;
   }
 }

@@ -30,6 +30,8 @@ final class RootFileSystem {
 
   private record Hidden() implements Mount {}
 
+  private record DeniedDirectory() implements Mount {}
+
   private record Device(DeviceNodes.Source source) implements Mount {}
 
   private record DeniedDevice() implements Mount {}
@@ -79,6 +81,11 @@ final class RootFileSystem {
     mounts.put(path, new Hidden());
   }
 
+  /** Makes every access to the directory {@code path} fail. Does not access it either. */
+  void denyDirectory(Path path) {
+    mounts.put(path, new DeniedDirectory());
+  }
+
   void addDevice(DeviceNodes.Source source, Path target) {
     mounts.put(target, new Device(source));
   }
@@ -95,7 +102,13 @@ final class RootFileSystem {
       Path path = entry.getKey();
       Map.Entry<Path, Mount> parent = findEnclosingMount(added, path);
       Mount mount = entry.getValue();
-      if (mount instanceof Hidden || mount instanceof DeniedDevice) {
+      if (mount instanceof DeniedDirectory) {
+        if (parent == null || !(parent.getValue() instanceof HostPath)) {
+          continue;
+        }
+        mount =
+            new PrivateDirectory(Files.setAttribute(createEmptyDirectory(), "unix:mode", 0), true);
+      } else if (mount instanceof Hidden || mount instanceof DeniedDevice) {
         if (parent == null || !(parent.getValue() instanceof HostPath) || !Files.exists(path)) {
           continue;
         }
@@ -136,7 +149,7 @@ final class RootFileSystem {
         case FileSystem(String type, String options) ->
             table.addFileSystem(type, resolveTarget(path), options);
         case Device(DeviceNodes.Source source) -> table.addDevice(source, resolveTarget(path));
-        case Hidden _, DeniedDevice _ -> throw new AssertionError(path);
+        case Hidden _, DeniedDirectory _, DeniedDevice _ -> throw new AssertionError(path);
       }
       added.put(path, mount);
     }

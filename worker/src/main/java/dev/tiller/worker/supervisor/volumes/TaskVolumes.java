@@ -67,12 +67,6 @@ public final class TaskVolumes {
   }
 
   public static List<Volume> listVolumes(TaskContext task, TaskCommand command) throws IOException {
-    return listVolumes(task, command, /* findsHiddenPaths= */ true);
-  }
-
-  /** Without {@code findsHiddenPaths}, no file system is accessed, and the volumes list none. */
-  public static List<Volume> listVolumes(
-      TaskContext task, TaskCommand command, boolean findsHiddenPaths) throws IOException {
     checkPaths(task.getTemplate());
     List<Volume> volumes = new ArrayList<>();
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
@@ -91,11 +85,9 @@ public final class TaskVolumes {
                   .formatted(mount.getHostVolume(), namespace));
         }
         boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
-        Path source =
-            findsHiddenPaths ? HostPaths.getSource(declared) : Path.of(declared.getPath());
-        List<Path> hiddenPaths =
-            findsHiddenPaths ? HostPaths.listHiddenPaths(task, source) : List.of();
-        volumes.add(new Volume(source, path, readOnly, hiddenPaths, null));
+        Path source = HostPaths.getSource(declared);
+        volumes.add(
+            new Volume(source, path, readOnly, HostPaths.listHiddenPaths(task, source), null));
       } else {
         volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly()));
       }
@@ -107,7 +99,7 @@ public final class TaskVolumes {
           volumes.removeLast();
           continue;
         }
-        volumes.add(selectSubPath(task, mount, volumes.removeLast(), findsHiddenPaths));
+        volumes.add(selectSubPath(task, mount, volumes.removeLast()));
       }
       if (command.image().isEmpty() && !path.equals(normalizedPath)) {
         // The task's containers see the volume in the directory that all of its commands share.
@@ -117,12 +109,8 @@ public final class TaskVolumes {
     return volumes;
   }
 
-  private static Volume selectSubPath(
-      TaskContext task, VolumeMount mount, Volume volume, boolean accessesDisk) throws IOException {
-    if (!accessesDisk) {
-      return new Volume(
-          volume.source().resolve(mount.getSubPath()), volume.path(), volume.readOnly());
-    }
+  private static Volume selectSubPath(TaskContext task, VolumeMount mount, Volume volume)
+      throws IOException {
     VolumeSubPath subPath =
         VolumeSubPath.resolve(
             task, volume.source(), mount.getSubPath(), volume.readOnly(), volume.hiddenPaths());

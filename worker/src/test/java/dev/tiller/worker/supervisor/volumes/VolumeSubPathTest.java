@@ -1,19 +1,100 @@
 package dev.tiller.worker.supervisor.volumes;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.WorkerDirectory;
+import dev.tiller.worker.supervisor.process.Linux;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VolumeSubPathTest {
+  private static final int TASK_USER_ID = 65_534;
+
+  @ParameterizedTest
+  @CsvSource({"0700, may not search", "0755, may not create it"})
+  void nothingIsCreatedWhereTheTaskMayNotWrite(String mode, String error, @TempDir Path volume)
+      throws IOException {
+    assumeTrue(Linux.isRoot());
+    Path closed = Files.createDirectory(volume.resolve("closed"));
+    Files.setAttribute(closed, "unix:mode", Integer.decode(mode));
+
+    assertThatIOException()
+        .isThrownBy(() -> resolveAsRoot(volume, "closed/a/b"))
+        .withMessageEndingWith(error);
+    assertThat(closed).isEmptyDirectory();
+  }
+
+  @Test
+  void newDirectoryHasTheOwnerAndModeOfItsParent(@TempDir Path volume) throws IOException {
+    assumeTrue(Linux.isRoot());
+    Path parent = Files.createDirectory(volume.resolve("parent"));
+    Files.setAttribute(parent, "unix:uid", 1234);
+    Files.setAttribute(parent, "unix:gid", TASK_USER_ID);
+    Files.setAttribute(parent, "unix:mode", 03770);
+
+    Path created = resolveAsRoot(volume, "parent/a/b").path();
+
+    assertThat(Files.readAttributes(created, "unix:uid,gid,mode"))
+        .isEqualTo(Files.readAttributes(parent, "unix:uid,gid,mode"));
+  }
+
+  @Test
+  void directoryThatReplacesANewOneKeepsItsOwner(@TempDir Path volume) throws Exception {
+    assumeTrue(Linux.isRoot());
+    Path other = Files.createDirectory(volume.resolve("other"));
+    Path path = volume.resolve("new");
+    var isFinished = new AtomicBoolean();
+    Thread swapper =
+        Thread.ofPlatform()
+            .start(() -> {
+              while (!isFinished.get()) {
+                try {
+                  if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+                      && path.toFile().delete()) {
+                    Files.delete(Files.createSymbolicLink(path, other.getFileName()));
+                  }
+                } catch (IOException _) {
+                  // The next resolution has created the directory again.
+                }
+              }
+            });
+    try {
+      for (int attempt = 0; attempt < 3000; attempt++) {
+        var _ = catchIOException(() -> resolveAsRoot(volume, "new"));
+      }
+    } finally {
+      isFinished.set(true);
+      swapper.join();
+    }
+
+    assertThat(Files.getAttribute(other, "unix:uid")).isEqualTo(0);
+  }
+
+  private static VolumeSubPath resolveAsRoot(Path volume, String subPath) throws IOException {
+    assumeTrue(Linux.isRoot());
+    Files.setAttribute(volume, "unix:uid", TASK_USER_ID);
+    var task =
+        new TaskContext(
+            TaskLaunch.getDefaultInstance(),
+            ExecSettings.newBuilder().setUserId(TASK_USER_ID).setGroupId(TASK_USER_ID).build(),
+            new WorkerDirectory(volume));
+    return VolumeSubPath.resolve(task, volume, subPath, false, List.of());
+  }
+
   @Test
   void swapAfterTheCheckIsDetected(@TempDir Path directory) throws IOException {
     Path volume = Files.createDirectory(directory.resolve("volume"));
