@@ -1,12 +1,9 @@
 package dev.tiller.core.state;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import dev.tiller.core.model.Affinity;
-import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.BudgetShares;
-import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.DeviceLimits;
+import dev.tiller.core.model.Export;
 import dev.tiller.core.model.IdempotencyRecordOrBuilder;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -28,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that the records take. A job is charged for all its slots from its admission, so
- * placing and replacing its tasks never needs more. See journal/state-budget.md.
+ * placing and replacing its tasks never needs more, and likewise for whatever else cannot be
+ * refused: stops, scale-downs and automatic reverts. See journal/state-budget.md.
  */
 public final class StateBudget {
   /** For connections, requests and events, which have their own bounds. */
@@ -50,7 +48,16 @@ public final class StateBudget {
   private static final long PORT_BYTES = 16;
   private static final long DEVICE_BYTES = 320;
   private static final int JOB_BYTES = 768;
-  private static final int VERSION_BYTES = 384;
+
+  /** The newest version of a revision, without the parts of its spec. */
+  private static final int REVISION_BYTES = 384;
+
+  /**
+   * The other versions that a history can hold, without the parts of their specs. A job is charged
+   * for them from its admission, so a stop or a scale-down adds nothing.
+   */
+  private static final int HISTORY_BYTES = 6 * 224;
+
   private static final int CHUNK_BYTES = 80;
   private static final int TOKEN_BYTES = 512;
 
@@ -63,9 +70,6 @@ public final class StateBudget {
 
   /** Each of the two generations of idempotency records may take this much beside the budget. */
   private static final int GENERATION_PERCENT = 10;
-
-  /** The objects of one string in a list. */
-  private static final int ELEMENT_BYTES = 56;
 
   private StateBudget() {}
 
@@ -170,7 +174,7 @@ public final class StateBudget {
   public static long chargeIdempotencyRecord(IdempotencyRecordOrBuilder record) {
     int textLength =
         record.getResult().getMessage().length() + record.getResult().getJobName().length();
-    return IDEMPOTENCY_RECORD_BYTES + (textLength == 0 ? 0 : ELEMENT_BYTES + 2L * textLength);
+    return IDEMPOTENCY_RECORD_BYTES + (textLength == 0 ? 0 : SpecPart.ELEMENT_BYTES + 2L * textLength);
   }
 
   /**
@@ -223,7 +227,7 @@ public final class StateBudget {
     chargeNamespace(state, name, addedBytes, addedBytesPerWorker);
   }
 
-  /** {@code addedSpecBytes} is the change of {@link #chargeSpec} over the job's versions. */
+  /** {@code addedSpecBytes} is the change of {@link #chargeVersion} over the job's versions. */
   public static void chargeVersions(
       ClusterState state,
       String name,
@@ -288,11 +292,17 @@ public final class StateBudget {
       return NamespaceCharge.NONE;
     }
     Job record = job.record();
-    JobSpec spec = job.isVisible() ? job.getSpec() : JobSpec.getDefaultInstance();
-    // A finished job keeps its charge: a scale-down, which is never refused, can resume it.
-    boolean active = !record.getStopped() && !JobSpecs.isTemplate(spec);
-    boolean isSystemJob = active && spec.getType() == JobType.SYSTEM;
-    long slotCount = Math.max(job.slots().size(), active ? countSlots(record, spec) : 0);
+    JobVersion current = job.findVersion(record.getVersion());
+    JobSpec spec = current == null ? JobSpec.getDefaultInstance() : current.getSpec();
+    // A finished job keeps its charge: a scale-down, which must add nothing, can resume it.
+    boolean active = !record.getStopped() && !record.getPurged() && !JobSpecs.isTemplate(spec);
+    // A system job can have more slots than there are workers, and its stop must add nothing.
+    boolean isSystemJob = spec.getType() == JobType.SYSTEM && (active || job.slots().size() > 0);
+    // A scale-up fills the gaps below the slots that are still stopping.
+    long slotCount =
+        active
+            ? Math.max(job.slots().findLastKey() + 1L, countSlots(record, spec))
+            : job.slots().size();
     long bytes = isSystemJob ? 0 : slotCount * chargeAdmittedSlot(spec);
     long bytesPerWorker = isSystemJob ? chargeAdmittedSlot(spec) : 0;
     JobVersion stable = active ? findRevertVersion(job, spec) : null;
@@ -301,11 +311,14 @@ public final class StateBudget {
     } else if (stable != null) {
       bytes = Math.max(bytes, countRevertSlots(job, stable) * chargeAdmittedSlot(stable.getSpec()));
     }
-    for (TagChange change : record.getTagChangesList()) {
-      bytes += 2L * (ELEMENT_BYTES + change.getTag().length());
+    if (stable != null) {
+      bytes += chargeRevertVersion(job, stable);
     }
-    return new NamespaceCharge(
-        JOB_BYTES + bytes + 2L * Long.BYTES * record.getWaitingLaunchesAtMsCount(), bytesPerWorker);
+    for (TagChange change : record.getTagChangesList()) {
+      bytes += 2L * (SpecPart.ELEMENT_BYTES + change.getTag().length());
+    }
+    bytes += 2L * (job.name().length() + Long.BYTES * record.getWaitingLaunchesAtMsCount());
+    return new NamespaceCharge(JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker);
   }
 
   /** An automatic revert cannot be refused, so the job is charged for it while it may happen. */
@@ -320,6 +333,25 @@ public final class StateBudget {
     return stable == null || stable.getRevision() == job.getCurrentVersion().getRevision()
         ? null
         : stable;
+  }
+
+  /**
+   * Bounds {@link #chargeVersion} of a revert. Its only new part is an export, with the namespaces
+   * of the current version, and the routes of {@code stable} or a later one.
+   */
+  private static long chargeRevertVersion(JobState job, JobVersion stable) {
+    JobSpec current = job.getSpec();
+    long exportBytes = 0;
+    for (JobVersion version : job.versions()) {
+      if (current.hasExport() && version.getVersion() >= stable.getVersion()) {
+        Export.Builder export = version.getSpec().getExport().toBuilder().clearNamespaces();
+        export.addAllNamespaces(current.getExport().getNamespacesList());
+        exportBytes = Math.max(exportBytes, SpecPart.chargeExport(export.build()));
+      }
+    }
+    // A revert that continues a restart has a new revision, and can be reverted once more.
+    int revertCount = job.record().getRollout().getFailedVersion() == 0 ? 2 : 1;
+    return revertCount * (REVISION_BYTES + exportBytes);
   }
 
   /** A revert takes each setting from {@code stable} or from a later version. */
@@ -358,43 +390,21 @@ public final class StateBudget {
             * (DeviceLimits.countDevices(resources) + resources.getClusterResourcesCount());
   }
 
-  /** A string takes up to two bytes of heap for each serialized one. */
-  public static long chargeSpec(JobSpec spec) {
-    TaskTemplate task = spec.getTask();
-    long elementCount =
-        task.getCommandCount()
-            + 3L * (task.getEnvCount() + task.getFilesCount() + task.getSecretsCount())
-            + task.getCapAddCount()
-            + task.getCapDropCount()
-            + spec.getTagsCount()
-            + (spec.hasExport() ? RouteClaims.countElements(spec.getExport()) : 0)
-            + 3L * spec.getLabelsCount()
-            + task.getResources().getPortNamesCount()
-            + 3L * task.getResources().getPortMappingsCount()
-            + 2L
-                * (task.getResources().getDevicesCount()
-                    + task.getResources().getClusterResourcesCount())
-            + 4L * (task.getArtifactsCount() + task.getVolumesCount())
-            + task.getHealthCheck().getCommandCount()
-            + spec.getPlacement().getDatacentersCount()
-            + spec.getParameters().getRequiredCount()
-            + spec.getParameters().getOptionalCount()
-            // Also in the index of dependents, and the children that the job awaits.
-            + 6L * spec.getDependsOnCount();
-    for (Constraint constraint : spec.getPlacement().getConstraintsList()) {
-      elementCount += 3 + constraint.getValuesCount();
+  /**
+   * Returns what {@code version} adds to the charge of a job whose other versions are {@code
+   * others}. The sum over a job's versions does not depend on their order.
+   */
+  public static long chargeVersion(JobVersion version, List<JobVersion> others) {
+    long byteCount = REVISION_BYTES;
+    for (int index = others.size() - 1; index >= 0 && byteCount > 0; index--) {
+      byteCount = others.get(index).getRevision() == version.getRevision() ? 0 : byteCount;
     }
-    for (Affinity affinity : spec.getAffinitiesList()) {
-      elementCount += 5 + affinity.getCondition().getValuesCount();
+    for (SpecPart<?> part : SpecPart.ALL) {
+      if (part.findEqualValue(version.getSpec(), others) < 0) {
+        byteCount += part.chargeValue(version.getSpec());
+      }
     }
-    for (AuxiliaryCommand command :
-        Iterables.concat(task.getInitCommandsList(), task.getSidecarsList())) {
-      elementCount += 4 + command.getCommandCount() + 3L * command.getEnvCount();
-    }
-    return VERSION_BYTES
-        + 2L * spec.getSerializedSize()
-        - task.getContentIds().size()
-        + elementCount * ELEMENT_BYTES;
+    return byteCount;
   }
 
   /** A gateway holds a second copy of the attributes. */
@@ -404,7 +414,7 @@ public final class StateBudget {
         : WORKER_BYTES
             + 2L * worker.getInfo().getSerializedSize()
             + 6L
-                * ELEMENT_BYTES
+                * SpecPart.ELEMENT_BYTES
                 * (worker.getInfo().getAttributesCount() + worker.getInfo().getDevicesCount())
             + UNCLAIMED_VOLUME_BYTES * worker.getUnclaimedVolumesCount()
             + LOST_TASK_BYTES * worker.getLostTasksCount();

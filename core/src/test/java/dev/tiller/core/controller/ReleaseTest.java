@@ -236,7 +236,7 @@ class ReleaseTest {
 
   @Test
   void uploadBeyondTheStateBudgetIsRefused() {
-    fixture.controller.recordStateBudget(StateBudget.getChargeBytes(fixture.getState()) + 50_000);
+    fixture.controller.recordStateBudget(StateBudget.getChargeBytes(fixture.getState()) + 80_000);
     fixture.runUntilSettled();
     assertThat(releases.checkUpload(createServices(20, "v1")).problems())
         .singleElement()
@@ -250,7 +250,7 @@ class ReleaseTest {
         .addChangesBuilder()
         .setJobName("job")
         .getInputBuilder()
-        .setSpec(ByteString.copyFrom(new byte[50_000]));
+        .setSpec(ByteString.copyFrom(new byte[80_000]));
     assertThat(releases.decideCommand(stage).getMessage())
         .startsWith("the state budget is exhausted");
   }

@@ -26,6 +26,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.snapshot.Snapshot;
 import java.io.ByteArrayInputStream;
@@ -224,6 +225,43 @@ class StateBudgetTest {
   void everyListOfASpecIsChargedByItsElements() {
     JobSpec.Builder spec = createSpec("job", 0, 100);
     checkLists(spec, edit -> edit.accept(spec), spec);
+  }
+
+  @Test
+  void everyStringOfASpecIsChargedOnceForAllVersions() {
+    JobSpec.Builder spec = createSpec("job", 9, 100);
+    fillStrings(spec, "x".repeat(10_000));
+    // These are stored as chunks.
+    spec.setName("job").setType(JobType.BATCH).getTaskBuilder().clearCommand().clearEnv().clearFiles();
+    ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
+    proposed.commitTransaction(JobVersions.writeSpec(proposed, null, spec.build()));
+    long chargeBytes = StateBudget.getChargeBytes(proposed.getState());
+    assertThat(chargeBytes).isGreaterThan(2L * spec.build().getSerializedSize());
+
+    for (int count = 8; count > 0; count--) {
+      JobState job = proposed.getState().findJob("job");
+      proposed.commitTransaction(JobVersions.writeSpec(proposed, job, spec.setCount(count).build()));
+      assertThat(StateBudget.getChargeBytes(proposed.getState())).isEqualTo(chargeBytes);
+    }
+  }
+
+  /** Sets every string field, in {@code message} and below. */
+  private static void fillStrings(Message.Builder message, String text) {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      Object value = text;
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        Message.Builder child = message.newBuilderForField(field);
+        fillStrings(child, text);
+        value = child.build();
+      } else if (field.getType() != FieldDescriptor.Type.STRING) {
+        continue;
+      }
+      if (field.isRepeated()) {
+        message.addRepeatedField(field, value);
+      } else {
+        message.setField(field, value);
+      }
+    }
   }
 
   private interface Editor {

@@ -146,7 +146,9 @@ final class JobWriter {
             || versions != old.versions()
             || updated.hasVolumes() != old.hasVolumes()
             || JobLinks.isBeingPurged(updated) != JobLinks.isBeingPurged(old)
-            || updated.slots().size() != old.slots().size(),
+            || updated.slots().size() != old.slots().size()
+            || (write.getDeletedSlotIndexesCount() > 0
+ && updated.slots().findLastKey() != old.slots().findLastKey()),
         slots.changesUsage);
   }
 

@@ -7,6 +7,7 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.Digests;
+import dev.tiller.core.state.SpecPart;
 import dev.tiller.core.state.StateBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,9 +34,14 @@ public final class VersionWriter {
 
   /** Returns the job's new versions. */
   public List<JobVersion> writeVersions(JobWrite write) {
+    return writeVersions(write, write.getPutVersionsList());
+  }
+
+  /** The same, with {@code putVersions} in place of those of {@code write}. */
+  public List<JobVersion> writeVersions(JobWrite write, List<JobVersion> putVersions) {
     contents.addAll(write.getPutContentsList());
     write.getDeletedVersionsList().forEach(this::removeVersion);
-    for (JobVersion version : write.getPutVersionsList()) {
+    for (JobVersion version : putVersions) {
       removeVersion(version.getVersion());
       addVersion(version);
     }
@@ -59,10 +65,13 @@ public final class VersionWriter {
     }
     hashes.addReplacement(nameHash + Digests.VERSION_SEED, null, Digests.clearOffset(stored));
     addedDigest += stored.getDigestOffset();
-    addedChargeBytes += StateBudget.chargeSpec(stored.getSpec());
-    if (!versions.isEmpty()) {
-      JobSpec shared = shareParts(stored.getSpec(), versions.getLast().getSpec());
-      stored = stored.hasSpec() ? stored.toBuilder().setSpec(shared).build() : stored;
+    addedChargeBytes += StateBudget.chargeVersion(stored, versions);
+    if (!versions.isEmpty() && stored.hasSpec()) {
+      JobVersion.Builder shared = stored.toBuilder().setSpec(shareParts(stored.getSpec()));
+      if (stored.getTokenName().equals(versions.getLast().getTokenName())) {
+        shared.setTokenName(versions.getLast().getTokenName());
+      }
+      stored = shared.build();
     }
     versions.add(stored);
   }
@@ -73,14 +82,15 @@ public final class VersionWriter {
         JobVersion removed = versions.remove(index);
         hashes.addReplacement(nameHash + Digests.VERSION_SEED, Digests.clearOffset(removed), null);
         addedDigest -= removed.getDigestOffset();
-        addedChargeBytes -= StateBudget.chargeSpec(removed.getSpec());
+        addedChargeBytes -= StateBudget.chargeVersion(removed, versions);
         return;
       }
     }
   }
 
-  /** Returns a spec that equals {@code spec}, and refers to the equal parts of {@code other}. */
-  private static JobSpec shareParts(JobSpec spec, JobSpec other) {
+  /** Returns a spec that equals {@code spec}, and refers to the equal parts of the versions. */
+  private JobSpec shareParts(JobSpec spec) {
+    JobSpec other = versions.getLast().getSpec();
     JobSpec.Builder shared = spec.toBuilder();
     if (spec.getName().equals(other.getName())) {
       shared.setName(other.getName());
@@ -88,8 +98,11 @@ public final class VersionWriter {
     if (spec.hasTask()) {
       shared.setTask(shareParts(spec.getTask(), other.getTask()));
     }
-    if (spec.hasPlacement() && spec.getPlacement().equals(other.getPlacement())) {
-      shared.setPlacement(other.getPlacement());
+    for (SpecPart<?> part : SpecPart.ALL) {
+      int index = part.findEqualValue(spec, versions);
+      if (index >= 0) {
+        part.copyValue(versions.get(index).getSpec(), shared);
+      }
     }
     if (spec.hasUpdate() && spec.getUpdate().equals(other.getUpdate())) {
       shared.setUpdate(other.getUpdate());

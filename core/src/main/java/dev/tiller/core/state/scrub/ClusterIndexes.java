@@ -1,5 +1,6 @@
 package dev.tiller.core.state.scrub;
 
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobLinks;
@@ -36,11 +37,12 @@ final class ClusterIndexes {
     rebuilt.systemSlotChargeBytes = 0;
     for (JobState job : state.getJobs()) {
       rebuilt.jobLinks = rebuilt.jobLinks.replaceJob(job.name(), null, job);
-      long specBytes =
-          job.versions().stream()
-              .mapToLong(version -> StateBudget.chargeSpec(version.getSpec()))
-              .sum();
-      StateBudget.chargeVersions(rebuilt, job.name(), specBytes, List.of(), job.versions());
+      List<JobVersion> versions = job.versions();
+      long specBytes = 0;
+      for (int index = 0; index < versions.size(); index++) {
+        specBytes += StateBudget.chargeVersion(versions.get(index), versions.subList(0, index));
+      }
+      StateBudget.chargeVersions(rebuilt, job.name(), specBytes, List.of(), versions);
       StateBudget.chargeJob(rebuilt, job.name(), null, job);
       job.slots().forEach(slot -> rebuilt.countSlot(null, slot));
     }

@@ -8,6 +8,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.ContentStore;
 import dev.tiller.core.state.Digests;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.IdempotencyGeneration;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.collections.ListMapper;
@@ -66,7 +67,7 @@ final class ChangeWriter {
   /** The caller must compare the digest of the result with that of the state. */
   SnapshotCheckpoint writeJobsAndKeys() throws IOException {
     long addedDigest =
-        writeGroups(Lists.partition(jobChanges, JOBS_PER_GROUP), ChangeWriter::encodeJobs);
+        writeGroups(Lists.partition(jobChanges, JOBS_PER_GROUP), this::encodeJobs);
     IdempotencyGeneration empty = IdempotencyGeneration.createEmpty(0);
     // Rotations replace the loaded generations, as they did those of the state.
     if (continues(state.currentGeneration, before.currentGeneration)
@@ -128,7 +129,7 @@ final class ChangeWriter {
     return addedDigest;
   }
 
-  private static EncodedGroup encodeJobs(List<JobChange> changes) {
+  private EncodedGroup encodeJobs(List<JobChange> changes) {
     List<byte[]> messages = new ArrayList<>(changes.size());
     long addedDigest = 0;
     long addedBytes = 0;
@@ -151,13 +152,13 @@ final class ChangeWriter {
     return new EncodedGroup(messages, addedDigest, addedBytes);
   }
 
-  private static Transaction createTransaction(JobState job) {
+  private Transaction createTransaction(JobState job) {
     return Snapshot.startTransaction()
         .addJobWrites(
             JobWrite.newBuilder()
                 .setName(job.name())
                 .setJob(job.record())
-                .addAllPutVersions(job.versions())
+                .addAllPutVersions(FeatureLevels.hasLevel5(state) ? StoredVersions.omitRepeatedParts(job.versions()) : job.versions())
                 .addAllPutSlots(job.slots().toList()))
         .build();
   }

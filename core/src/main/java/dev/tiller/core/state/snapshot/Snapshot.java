@@ -34,8 +34,11 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** Repeats the layout of version 5, in rounds. Each but the last has only changes. */
   static final int ROUNDS_VERSION = 6;
 
-  /** Has the layout of version 5, for a state of feature level 5, which 0.4.0 must not restore. */
+  /** Has the layout of version 5, with {@link StoredVersions}, for a state of feature level 5. */
   static final int LEVEL_5_VERSION = 7;
+
+  /** Repeats the layout of version 7, in rounds. The earlier ones may have version 6. */
+  static final int LEVEL_5_ROUNDS_VERSION = 8;
 
   static final int BUFFER_BYTES = 64 * 1024;
 
@@ -66,11 +69,15 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     return FeatureLevels.hasLevel4(state) ? LEVEL_4_VERSION : LEVEL_3_VERSION;
   }
 
+  static int getRoundsVersion(ClusterState state) {
+    return FeatureLevels.hasLevel5(state) ? LEVEL_5_ROUNDS_VERSION : ROUNDS_VERSION;
+  }
+
   /** Writes what follows the rounds of {@code checkpoint}, and throws like writeTo. */
   public void writeLastRound(SnapshotCheckpoint checkpoint, OutputStream stream)
       throws IOException {
     var output = new MessageWriter(stream);
-    output.writeMessage(createHeader(ROUNDS_VERSION));
+    output.writeMessage(createHeader(getRoundsVersion(state)));
     output.endSection();
     finishSnapshot(output, checkpoint.getDigest() + writeOtherRecords(output));
   }

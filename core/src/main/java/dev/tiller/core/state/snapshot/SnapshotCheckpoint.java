@@ -86,7 +86,7 @@ public final class SnapshotCheckpoint {
     }
     output.writeMessage(
         SnapshotHeader.newBuilder()
-            .setFormatVersion(Snapshot.ROUNDS_VERSION)
+            .setFormatVersion(Snapshot.getRoundsVersion(state))
             .setIsPartial(true)
             .build());
     var changes = new ChangeWriter(this, state, output, mapper);

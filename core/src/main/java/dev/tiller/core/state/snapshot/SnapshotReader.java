@@ -134,10 +134,10 @@ public final class SnapshotReader {
   private void readHeader(StoredMessage message) throws IOException {
     header = new StoredMessage.Reader().parseMessage(message, SnapshotHeader.parser());
     int version = header.getFormatVersion();
-    if (version < 1 || version > Snapshot.LEVEL_5_VERSION) {
+    if (version < 1 || version > Snapshot.LEVEL_5_ROUNDS_VERSION) {
       throw new IOException(
           "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
-              .formatted(version, Snapshot.LEVEL_5_VERSION));
+              .formatted(version, Snapshot.LEVEL_5_ROUNDS_VERSION));
     }
     section = section == Section.HEADER && version > 1 ? Section.CONTENTS : Section.RECORDS;
   }
@@ -193,7 +193,8 @@ public final class SnapshotReader {
     state.digest += state.previousGeneration.digest() + state.currentGeneration.digest();
     Snapshot.checkDigest(state.digest, header.getDigest());
     state.lastTaskId = header.getLastTaskId();
-    if (header.getFormatVersion() == Snapshot.ROUNDS_VERSION) {
+    if (header.getFormatVersion() == Snapshot.ROUNDS_VERSION
+        || header.getFormatVersion() == Snapshot.LEVEL_5_ROUNDS_VERSION) {
       long jobBytes = partitions.stream().mapToLong(partition -> partition.byteCount).sum();
       checkpoint = new SnapshotCheckpoint(state, jobDigest, jobBytes);
     }
