@@ -1,5 +1,6 @@
 package dev.tiller.server.gateway;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.ChunkIndex;
 import dev.tiller.core.model.ContentId;
@@ -20,12 +21,14 @@ import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.TaskLaunches;
+import dev.tiller.server.gateway.Launches.Pending;
 import dev.tiller.server.tracing.Hop;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ final class AssignmentSender {
 
   private final WorkerConnection connection;
   private final LaunchVerifier verifier;
+  private final PeerContents peerContents;
   private final ChunkIndex sentChunks = new ChunkIndex();
 
   /** The size of each launch that the last assignment lists. */
@@ -85,7 +89,8 @@ final class AssignmentSender {
   private long awaitedBytes;
   private long laterBytes;
 
-  AssignmentSender(WorkerConnection connection, LaunchVerifier verifier) {
+  AssignmentSender(WorkerConnection connection, LaunchVerifier verifier, PeerContents peerContents) {
+    this.peerContents = peerContents;
     this.verifier = verifier;
     this.connection = connection;
   }
@@ -287,7 +292,7 @@ final class AssignmentSender {
     if (base == null || !PendingDeletions.listIds(state, base.worker()).equals(deletedVolumeIds)) {
       assignment.addAllDeletedVolumeIds(deletedVolumeIds);
     }
-    List<TaskLaunch> launches = new ArrayList<>();
+    List<Pending> launches = new ArrayList<>();
     worker.forEachChangedTask(
         base,
         (taskId, jobName, _, slot) -> {
@@ -300,15 +305,15 @@ final class AssignmentSender {
           }
         });
     launches.sort(
-        Comparator.comparing((TaskLaunch launch) -> isPreparing(worker, launch))
-            .thenComparingLong(TaskLaunch::getTaskId));
+        Comparator.comparing(AssignmentSender::isPreparing)
+            .thenComparingLong(launch -> launch.task().getId()));
     int listedCount = admitLaunches(launches);
     launchesOmitted = false;
-    for (TaskLaunch launch : launches.subList(listedCount, launches.size())) {
-      if (!isPreparing(worker, launch)) {
+    for (Pending launch : launches.subList(listedCount, launches.size())) {
+      if (!isPreparing(launch)) {
         launchesOmitted = true;
       } else {
-        listWithoutLaunch(assignment, launch.getTaskId());
+        listWithoutLaunch(assignment, launch.task().getId());
       }
     }
     if (launchesOmitted && base != null) {
@@ -316,16 +321,21 @@ final class AssignmentSender {
     }
     long unconfirmedBytes = awaitedBytes + laterBytes;
     boolean mayBeCopy = standby || base == null;
-    for (TaskLaunch launch : launches.subList(0, listedCount)) {
+    for (Pending launch : launches.subList(0, listedCount)) {
       if (mayWithholdLaunches
-          && (unconfirmedBytes >= LAUNCH_BURST_BYTES || (mayBeCopy && Launches.isLarge(launch)))) {
-        assignment.addWithheldTaskIds(launch.getTaskId());
-      } else if (!verifier.isIntact(state, launch)) {
-        listWithoutLaunch(assignment, launch.getTaskId());
+          && (unconfirmedBytes >= LAUNCH_BURST_BYTES || (mayBeCopy && launch.isLarge()))) {
+        assignment.addWithheldTaskIds(launch.task().getId());
+      } else if (!verifier.isIntact(state, launch.job())) {
+        listWithoutLaunch(assignment, launch.task().getId());
       } else {
-        TaskLaunch complete = addContents(state, launch);
-        unconfirmedBytes += complete.getSerializedSize();
-        assignment.addLaunches(complete);
+        TaskLaunch complete = buildLaunch(state, launch);
+        if (complete == null) {
+          launchBytes -= launchBytesByTask.remove(launch.task().getId());
+          assignment.addUnhealthyTaskIds(launch.task().getId());
+        } else {
+          unconfirmedBytes += complete.getSerializedSize();
+          assignment.addLaunches(complete);
+        }
       }
     }
     return assignment;
@@ -343,10 +353,8 @@ final class AssignmentSender {
   }
 
   /** Returns whether the worker has reported on the pending task, and so has its launch. */
-  private static boolean isPreparing(WorkerState worker, TaskLaunch launch) {
-    AssignedSlot assigned = worker.findSlotOfTask(launch.getTaskId());
-    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), launch.getTaskId());
-    return task != null && task.getReportNumber() > 0;
+  private static boolean isPreparing(Pending launch) {
+    return launch.task().getReportNumber() > 0;
   }
 
   /** Answers a LaunchRequest. {@code worker} is null if the connection does not hold its record. */
@@ -365,12 +373,15 @@ final class AssignmentSender {
           || !isPending(state, task)) {
         continue;
       }
-      TaskLaunch launch = Launches.createLaunch(state, assigned.jobName(), assigned.slot(), task);
-      if (launch == null) {
+      Pending launch = Launches.findPending(state, assigned.jobName(), assigned.slot(), task);
+      if (launch != null && !verifier.isIntact(state, launch.job())) {
+        continue;
+      }
+      TaskLaunch complete = launch == null ? null : buildLaunch(state, launch);
+      if (complete == null) {
         // The damage has changed no slot, so no assignment lists the task again.
         answer.addUnlaunchableTaskIds(taskId);
-      } else if (verifier.isIntact(state, launch)) {
-        TaskLaunch complete = addContents(state, launch);
+      } else {
         byteCount += complete.getSerializedSize();
         answer.addLaunches(complete);
       }
@@ -386,7 +397,7 @@ final class AssignmentSender {
 
   private void listTask(
       Assignment.Builder assignment,
-      List<TaskLaunch> launches,
+      List<Pending> launches,
       ClusterState state,
       String jobName,
       Slot slot,
@@ -395,7 +406,7 @@ final class AssignmentSender {
       if (launchBytesByTask.containsKey(task.getId())) {
         return;
       }
-      TaskLaunch launch = Launches.createLaunch(state, jobName, slot, task);
+      Pending launch = Launches.findPending(state, jobName, slot, task);
       if (launch != null) {
         launches.add(launch);
         return;
@@ -418,22 +429,38 @@ final class AssignmentSender {
   }
 
   /** Returns how many of the first {@code launches} fit the window. */
-  private int admitLaunches(List<TaskLaunch> launches) {
+  private int admitLaunches(List<Pending> launches) {
     int count = 0;
-    for (TaskLaunch launch : launches) {
-      int byteCount = Launches.getMaxBytes(launch);
+    for (Pending launch : launches) {
+      int byteCount = launch.maxBytes();
       if (launchBytes > 0 && launchBytes + byteCount > LAUNCH_WINDOW_BYTES) {
         break;
       }
       launchBytes += byteCount;
-      lastLaunchId = Math.max(lastLaunchId, launch.getTaskId());
-      launchBytesByTask.put(launch.getTaskId(), byteCount);
+      lastLaunchId = Math.max(lastLaunchId, launch.task().getId());
+      launchBytesByTask.put(launch.task().getId(), byteCount);
       count++;
     }
     return count;
   }
 
-  private TaskLaunch addContents(ClusterState state, TaskLaunch launch) {
+  /** Returns the launch with the chunks that the worker lacks, or null if a gang's peer is gone. */
+  private @Nullable TaskLaunch buildLaunch(ClusterState state, Pending pending) {
+    TaskLaunch launch = Launches.createLaunch(state, pending);
+    if (pending.task().getGangSize() == 0) {
+      return addContents(state, launch, Map.of());
+    }
+    PeerContents.Peers peers = peerContents.findPeers(state, pending);
+    return peers == null
+        ? null
+        : addContents(
+            state,
+            launch.toBuilder().setTemplate(peers.appendTo(launch.getTemplate())).build(),
+            peers.dataById());
+  }
+
+  private TaskLaunch addContents(
+      ClusterState state, TaskLaunch launch, Map<ContentId, ByteString> peerChunks) {
     Hop.ASSIGNED.recordNumbers(launch.getTaskId(), 0);
     if (launch.getTemplate().getContentIds().isEmpty()) {
       return launch;
@@ -441,7 +468,10 @@ final class AssignmentSender {
     TaskLaunch.Builder builder = launch.toBuilder();
     sentChunks.useChunks(
         ContentId.listIds(launch.getTemplate()),
-        (id, _) -> builder.addContents(state.getContents().getData(id)));
+        (id, _) -> {
+          ByteString data = peerChunks.get(id);
+          builder.addContents(data == null ? state.getContents().getData(id) : data);
+        });
     sentChunks.evictChunks(_ -> {});
     return builder.build();
   }

@@ -68,6 +68,7 @@ final class GatewayShard {
   private final Map<WorkerConnection, Session> sessions = new LinkedHashMap<>();
   private final LaunchRequests launchRequests = new LaunchRequests();
   private final LaunchVerifier launchVerifier = new LaunchVerifier();
+  private final PeerContents peerContents = new PeerContents();
   private final SessionIndex index = new SessionIndex();
   private ClusterState state = ClusterState.EMPTY;
   private View view = View.INITIAL;
@@ -209,7 +210,7 @@ final class GatewayShard {
         sendRefusal(connection, problem);
         return;
       }
-      session = new Session(connection, registration, launchVerifier);
+      session = new Session(connection, registration, launchVerifier, peerContents);
       sessions.put(connection, session);
     }
     sendStatus(session, false);

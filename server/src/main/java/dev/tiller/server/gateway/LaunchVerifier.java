@@ -2,7 +2,6 @@ package dev.tiller.server.gateway;
 
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,16 +13,11 @@ final class LaunchVerifier {
   private Map<String, Boolean> resultsByJobName = new HashMap<>();
   private long sequence;
 
-  boolean isIntact(ClusterState state, TaskLaunch launch) {
+  boolean isIntact(ClusterState state, JobState job) {
     if (state.getSequence() != sequence) {
       sequence = state.getSequence();
       resultsByJobName = new HashMap<>();
     }
-    return resultsByJobName.computeIfAbsent(
-        launch.getJobName(),
-        jobName -> {
-          JobState job = state.findJob(jobName);
-          return job != null && job.hasIntactDefinition();
-        });
+    return resultsByJobName.computeIfAbsent(job.name(), _ -> job.hasIntactDefinition());
   }
 }

@@ -1,7 +1,5 @@
 package dev.tiller.server.gateway;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.tiller.core.model.DeviceLimits;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -10,14 +8,12 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
-import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
-import dev.tiller.core.state.GangPeers;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.TaskLaunch;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds what a worker needs to start a task. */
@@ -30,29 +26,48 @@ final class Launches {
   /** A larger launch that the worker may have from elsewhere is sent only on request. */
   private static final int MAX_SMALL_BYTES = 1024;
 
-  /** All tasks of a gang have the same template, which takes a visit of each slot to build. */
-  private static final Cache<JobState, TaskTemplate> GANG_TEMPLATES =
-      CacheBuilder.newBuilder().weakKeys().maximumSize(64).build();
+  /** The length of an IPv4 address. */
+  private static final int MIN_ADDRESS_LENGTH = 15;
+
+  /** The brackets of an address, a port and two separators. */
+  private static final int PEER_OVERHEAD_BYTES = 9;
+
+  /**
+   * A task that can be launched.
+   *
+   * @param maxBytes bounds the size of its launch with all content; it is constant for a task
+   */
+  record Pending(JobState job, JobSpec spec, Slot slot, Task task, int maxBytes) {
+    boolean isLarge() {
+      return maxBytes > MAX_SMALL_BYTES;
+    }
+  }
 
   private Launches() {}
 
   /**
-   * Returns a launch with a packed template, or null if the task's spec is gone or its slot holds a
-   * second task by damage.
+   * Returns null if the task's spec is gone or its slot holds a second task by damage. Its cost
+   * does not depend on the size of the launch.
    */
-  static @Nullable TaskLaunch createLaunch(
-      ClusterState state, String jobName, Slot slot, Task task) {
+  static @Nullable Pending findPending(ClusterState state, String jobName, Slot slot, Task task) {
     JobState job = state.findJob(jobName);
     JobVersion version = job == null ? null : job.findRevision(task.getRevision());
-    if (job == null || version == null || !mayStart(slot, task)) {
+    if (job == null
+        || version == null
+        || !mayStart(slot, task)
+        || version.getSpec().getTask().getLeaseMs() != task.getLeaseMs()) {
       return null;
     }
     JobSpec spec = version.getSpec();
-    TaskTemplate template =
-        task.getGangSize() == 0 ? spec.getTask() : addPeers(state, job, slot, task, spec.getTask());
-    if (template == null || template.getLeaseMs() != task.getLeaseMs()) {
-      return null;
-    }
+    return new Pending(job, spec, slot, task, getMaxBytes(state, spec.getTask(), task));
+  }
+
+  /** Returns a launch with a packed template, and without the peers of a gang. */
+  static TaskLaunch createLaunch(ClusterState state, Pending pending) {
+    String jobName = pending.job().name();
+    JobSpec spec = pending.spec();
+    Slot slot = pending.slot();
+    Task task = pending.task();
     long volumeId = Volumes.hasSlotVolume(spec) ? slot.getVolume().getId() : 0;
     TaskLaunch.Builder launch = TaskLaunch.newBuilder();
     // A task of a gang must not restart in place, without its peers.
@@ -66,7 +81,7 @@ final class Launches {
         .setSlotCount(spec.getGang() ? task.getGangSize() : spec.getCount())
         .setJobVersion(task.getJobVersion())
         .setJobType(spec.getType())
-        .setTemplate(template)
+        .setTemplate(spec.getTask())
         .setUsesImageStopSignal(spec.getUsesImageStopSignal())
         .setVolumeId(volumeId)
         .setClusterId(volumeId == 0 ? 0 : state.getClusterInfo().getClusterId())
@@ -88,49 +103,32 @@ final class Launches {
         .build();
   }
 
-  /** A packed template may have variables too, so a worker of any release sets these. */
-  private static @Nullable TaskTemplate addPeers(
-      ClusterState state, JobState job, Slot slot, Task task, TaskTemplate template) {
-    TaskTemplate cached = GANG_TEMPLATES.getIfPresent(job);
-    if (cached != null) {
-      return cached;
-    }
-    List<Variable> variables =
-        GangPeers.listVariables(
-            state, job, slot.getIndex(), task, template.getResources().getPortNamesList());
-    if (variables == null) {
-      return null;
-    }
-    TaskTemplate withPeers = template.toBuilder().addAllEnv(variables).build();
-    GANG_TEMPLATES.put(job, withPeers);
-    return withPeers;
-  }
-
-  /** Bounds the size of {@code launch} with all its content. It is constant for a task. */
-  static int getMaxBytes(TaskLaunch launch) {
-    return getMaxBytes(launch.getTemplate(), launch.getPortsCount());
-  }
-
-  static boolean isLarge(TaskLaunch launch) {
-    return getMaxBytes(launch) > MAX_SMALL_BYTES;
-  }
-
-  /** Like {@link #isLarge(TaskLaunch)}, without building the launch. */
   static boolean isLarge(ClusterState state, String jobName, Task task) {
     JobState job = state.findJob(jobName);
     JobVersion version = job == null ? null : job.findRevision(task.getRevision());
     return version != null
-        && getMaxBytes(version.getSpec().getTask(), task.getPortsCount()) > MAX_SMALL_BYTES;
+        && getMaxBytes(state, version.getSpec().getTask(), task) > MAX_SMALL_BYTES;
   }
 
-  private static int getMaxBytes(TaskTemplate template, int portCount) {
+  private static int getMaxBytes(ClusterState state, TaskTemplate template, Task task) {
     return MAX_HEADER_BYTES
-        + MAX_PORT_BYTES * portCount
+        + MAX_PORT_BYTES * task.getPortsCount()
+        + estimatePeerBytes(state, task)
         + DeviceLimits.MAX_DEVICE_BYTES * (int) DeviceLimits.countDevices(template.getResources())
         + template.getSerializedSize()
         + template.getContentBytes()
         // The tag and length of a chunk take less than its id.
         + template.getContentIds().size();
+  }
+
+  /** Assumes that no peer's address is longer than an IPv4 address or that of the task's worker. */
+  private static int estimatePeerBytes(ClusterState state, Task task) {
+    WorkerState worker = task.getGangSize() == 0 ? null : state.findWorker(task.getWorkerId());
+    if (worker == null) {
+      return 0;
+    }
+    int addressLength = Math.max(MIN_ADDRESS_LENGTH, worker.info().getAddress().length());
+    return task.getGangSize() * (1 + task.getPortsCount()) * (addressLength + PEER_OVERHEAD_BYTES);
   }
 
   private static boolean mayStart(Slot slot, Task task) {

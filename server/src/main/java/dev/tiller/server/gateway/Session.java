@@ -58,13 +58,13 @@ final class Session {
   private @Nullable WorkerInfo matchedInfo;
   private @Nullable Worker authorizedRecord;
 
-  Session(WorkerConnection connection, Registration registration, LaunchVerifier launchVerifier) {
+  Session(WorkerConnection connection, Registration registration, LaunchVerifier launchVerifier, PeerContents peerContents) {
     this.connection = connection;
     this.registration = registration;
     this.volumes =
         new VolumeSync(
             connection.getWorkerName(), registration.getIncarnation(), connection::sendToWorker);
-    this.assignments = new AssignmentSender(connection, launchVerifier);
+    this.assignments = new AssignmentSender(connection, launchVerifier, peerContents);
   }
 
   /** Returns the worker's record if this incarnation and key hold it. */

@@ -2,13 +2,18 @@ package dev.tiller.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -27,12 +32,15 @@ import dev.tiller.protocol.wire.LaunchRequest;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskLaunch;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +72,7 @@ class AssignmentSenderTest implements WorkerConnection {
   }
 
   private AssignmentSender createSender() {
-    return new AssignmentSender(this, new LaunchVerifier());
+    return new AssignmentSender(this, new LaunchVerifier(), new PeerContents());
   }
 
   private void writeJob(JobWrite.Builder write) {
@@ -136,6 +144,71 @@ class AssignmentSenderTest implements WorkerConnection {
 
     assertThat(startedIds).hasSize(90);
     assertThat(getSentBytes()).isLessThan(300 << 10);
+  }
+
+  private void placeGang(String name, long firstTaskId, int taskCount) {
+    JobSpec.Builder spec = JobSpec.newBuilder().setGang(true);
+    IntStream.range(0, 16)
+        .forEach(port -> spec.getTaskBuilder().getResourcesBuilder().addPortNames("p" + port));
+    JobWrite.Builder write =
+        JobWrite.newBuilder()
+            .setName(name)
+            .setJob(Job.newBuilder().setVersion(1))
+            .addPutVersions(JobVersion.newBuilder().setVersion(1).setSpec(spec));
+    for (int index = 0; index < taskCount; index++) {
+      Task.Builder task = Task.newBuilder().setId(firstTaskId + index).setGangSize(taskCount);
+      // The worker with the id 0 has four of the tasks.
+      task.setWorkerId(index < 4 ? 0 : 1);
+      IntStream.range(0, 16).forEach(port -> task.addPorts(20_000 + (int) task.getId() % 2000 * 16 + port));
+      write.addPutSlots(Slot.newBuilder().setIndex(index).setTask(task));
+    }
+    Transaction.Builder transaction = Transaction.newBuilder().setRepair(true).addJobWrites(write);
+    for (int id = 0; id < 2; id++) {
+      transaction.addPutWorkersBuilder().setId(id).getInfoBuilder().setAddress("10.0.0." + id);
+    }
+    state = TransactionApplier.applyTransaction(state, transaction.build(), ++sequence);
+  }
+
+  /** N1754. */
+  @Test
+  void assignmentThatWithholdsGangsListsNoPeers() {
+    for (int index = 0; index < 70; index++) {
+      placeGang("gang" + index, index * 256L, 256);
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedBytes = 0;
+    // The first round loads the classes.
+    for (int round = 0; round < 2; round++) {
+      var sender = createSender();
+      sender.recordRenewal(Renew.newBuilder().setRequestsLaunches(true).build());
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      sender.sendIfNewer(state, state.findWorker(0));
+      allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+
+    assertThat(sent.getLast().getWithheldTaskIdsList()).contains(0L, 256L);
+    assertThat(allocatedBytes).isLessThan(500_000);
+  }
+
+  /** N1754. */
+  @Test
+  void connectionCarriesThePeersOfAGangOnce() {
+    placeGang("gang", 0, 256);
+
+    confirmAndSend(createSender());
+
+    List<TaskLaunch> launches = sent.getLast().getLaunchesList();
+    assertThat(launches).hasSize(4);
+    assertThat(launches.getLast().getSerializedSize()).isLessThan(1000);
+    Map<ContentId, ByteString> chunks =
+        Maps.uniqueIndex(launches.getFirst().getContentsList(), ContentId::hashData);
+    TaskTemplate unpacked =
+        PackedSpec.unpackTemplate(launches.getLast().getTemplate(), chunks::get);
+    assertThat(unpacked.getEnvList()).hasSize(17);
+    assertThat(unpacked.getEnv(2).getName()).isEqualTo("TILLER_PEERS_P1");
+    assertThat(unpacked.getEnv(2).getValue())
+        .startsWith("10.0.0.0:20001,10.0.0.0:20017,")
+        .endsWith(",10.0.0.1:24081");
   }
 
   /** W16: the first tasks stay in their init commands. */

@@ -30,7 +30,8 @@ class LaunchesTest {
                     .addPutVersions(JobVersion.newBuilder().setVersion(1).setSpec(spec)))
             .build();
     ClusterState state = TransactionApplier.applyTransaction(ClusterState.EMPTY, transaction, 1);
-    return Launches.createLaunch(state, "job", Slot.newBuilder().setTask(task).build(), task);
+    Slot slot = Slot.newBuilder().setTask(task).build();
+    return Launches.createLaunch(state, Launches.findPending(state, "job", slot, task));
   }
 
   /** N713. A leader of 0.3.0 would never restart the task. */
