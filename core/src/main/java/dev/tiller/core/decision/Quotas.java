@@ -55,8 +55,8 @@ public final class Quotas {
           name, "memory", "MiB", oldMemory, memory, namespace.getQuotaMemoryMib());
     }
     for (NamedCount quota : namespace.getQuotaDevicesList()) {
-      long oldCount = old.getTotalDevices(workerCount).getCount(quota.getName());
-      long count = usage.getTotalDevices(workerCount).getCount(quota.getName());
+      long oldCount = old.getTotalDeviceCount(quota.getName(), workerCount);
+      long count = usage.getTotalDeviceCount(quota.getName(), workerCount);
       if (count > Math.max(oldCount, quota.getCount())) {
         return describeExcess(name, quota.getName(), "", oldCount, count, quota.getCount());
       }
@@ -87,8 +87,8 @@ public final class Quotas {
     long oldCpu = old.getTotalCpuMillis(workerCount);
     long oldMemory = old.getTotalMemoryMib(workerCount);
     for (NamedCount quota : namespace.getQuotaDevicesList()) {
-      long oldCount = old.getTotalDevices(workerCount).getCount(quota.getName());
-      if (usage.getTotalDevices(workerCount).getCount(quota.getName()) - oldCount
+      long oldCount = old.getTotalDeviceCount(quota.getName(), workerCount);
+      if (usage.getTotalDeviceCount(quota.getName(), workerCount) - oldCount
           > Math.max(0, quota.getCount() - oldCount) / factor) {
         return false;
       }

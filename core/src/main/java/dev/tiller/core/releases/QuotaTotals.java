@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** What a change set would do to the usage of one namespace, once its rollouts have ended. */
 final class QuotaTotals {
@@ -34,7 +35,7 @@ final class QuotaTotals {
     NamespaceUsage usage = state.getNamespaces().getUsage(namespace.getName());
     oldCpuMillis = usage.getTotalCpuMillis(countWorkers(state));
     oldMemoryMib = usage.getTotalMemoryMib(countWorkers(state));
-    oldDevices = usage.getTotalDevices(countWorkers(state));
+    oldDevices = countLimitedDevices(state, usage);
   }
 
   /** Returns the totals of the namespaces that have a quota, by name. */
@@ -61,18 +62,30 @@ final class QuotaTotals {
             .getUsage(namespace.getName());
     long cpuMillis = old.getTotalCpuMillis(countWorkers(state));
     long memoryMib = old.getTotalMemoryMib(countWorkers(state));
-    NamedCounts devices = old.getTotalDevices(countWorkers(state));
+    NamedCounts devices = countLimitedDevices(state, old);
     if (change.hasInput() && change.getAction() != ReleaseChange.Action.KEEP) {
       addedCpuMillis += change.getInput().getCpuMillis() - cpuMillis;
       addedMemoryMib += change.getInput().getMemoryMib() - memoryMib;
-      addedDevices =
-          addedDevices.plus(NamedCounts.of(change.getInput().getDevicesList())).minus(devices);
+      NamedCounts requested = NamedCounts.of(change.getInput().getDevicesList());
+      addedDevices = addedDevices.plus(selectLimitedKinds(requested::getCount)).minus(devices);
     } else if (Releases.isPrune(change)
         && state.getReleases().getOwnerName(job).equals(releaseName)) {
       prunedCpuMillis += cpuMillis;
       prunedMemoryMib += memoryMib;
       prunedDevices = prunedDevices.plus(devices);
     }
+  }
+
+  private NamedCounts countLimitedDevices(ClusterState state, NamespaceUsage usage) {
+    return selectLimitedKinds(kind -> usage.getTotalDeviceCount(kind, countWorkers(state)));
+  }
+
+  /** Only the kinds with a quota are summed, because the jobs can name any number of others. */
+  private NamedCounts selectLimitedKinds(ToLongFunction<String> getCount) {
+    return NamedCounts.of(
+        namespace.getQuotaDevicesList().stream()
+            .map(quota -> NamedCounts.createEntry(quota.getName(), getCount.applyAsLong(quota.getName())))
+            .toList());
   }
 
   /** As for one job, changes that do not raise the usage pass also beyond the quota. */

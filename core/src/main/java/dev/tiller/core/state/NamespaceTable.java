@@ -2,19 +2,19 @@ package dev.tiller.core.state;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
-import dev.tiller.core.state.NamespaceUsage.Request;
+import dev.tiller.core.state.JobUsage.Request;
 import dev.tiller.core.state.collections.StringMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The records of namespaces, and their derived usage. Immutable. */
 public final class NamespaceTable {
   public static final NamespaceTable EMPTY =
-      new NamespaceTable(StringMap.createEmpty(), StringMap.createEmpty(), StringMap.createEmpty());
+      new NamespaceTable(StringMap.createEmpty(), StringMap.createEmpty(), StringMap.createEmpty(), CountTotals.NONE);
 
   private static final Namespace UNLIMITED_DEFAULT =
       Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
@@ -23,11 +23,13 @@ public final class NamespaceTable {
   private final StringMap<NamespaceUsage> usages;
   // Only the jobs that have an excess.
   private final StringMap<ExcessUsage> excessesByJob;
+  private final CountTotals heldClusterResources;
 
   private NamespaceTable(
       StringMap<Namespace> records,
       StringMap<NamespaceUsage> usages,
-      StringMap<ExcessUsage> excessesByJob) {
+      StringMap<ExcessUsage> excessesByJob, CountTotals heldClusterResources) {
+    this.heldClusterResources = heldClusterResources;
     this.excessesByJob = excessesByJob;
     this.records = records;
     this.usages = usages;
@@ -94,23 +96,19 @@ public final class NamespaceTable {
   }
 
   /** Returns what the live tasks of all namespaces hold of the cluster's counted resources. */
-  public NamedCounts sumClusterResources() {
-    NamedCounts sum = NamedCounts.NONE;
-    for (NamespaceUsage usage : usages.getValues()) {
-      sum = sum.plus(usage.heldClusterResources());
-    }
-    return sum;
+  public CountTotals getHeldClusterResources() {
+    return heldClusterResources;
   }
 
   public NamespaceTable withRecord(String name, @Nullable Namespace record) {
-    return new NamespaceTable(records.with(name, record), usages, excessesByJob);
+    return new NamespaceTable(records.with(name, record), usages, excessesByJob, heldClusterResources);
   }
 
   NamespaceTable withUsage(String name, NamespaceUsage usage) {
     return new NamespaceTable(
         records,
         usages.with(name, usage.equals(NamespaceUsage.EMPTY) ? null : usage),
-        excessesByJob);
+        excessesByJob, heldClusterResources);
   }
 
   public NamespaceTable replaceJob(
@@ -121,13 +119,13 @@ public final class NamespaceTable {
     ExcessUsage excess =
         oldExcess.update(oldJob, oldRequest.allowance(), newJob, request.allowance());
     NamespaceTable table = excess.equals(oldExcess) ? this : withExcess(jobName, excess);
-    NamespaceUsage removed = NamespaceUsage.ofJob(oldJob, oldRequest, oldExcess);
-    NamespaceUsage added = NamespaceUsage.ofJob(newJob, request, excess);
+    JobUsage removed = JobUsage.ofJob(oldJob, oldRequest, oldExcess);
+    JobUsage added = JobUsage.ofJob(newJob, request, excess);
     if (removed.equals(added)) {
       return table;
     }
     String name = Namespaces.getNamespace(jobName);
-    return table.withUsage(name, getUsage(name).replaceUsage(removed, added));
+    return table.withUsage(name, getUsage(name).replaceJob(removed, added)).withClusterResources(heldClusterResources.replaceCounts(removed.heldClusterResources(), added.heldClusterResources()));
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -138,11 +136,16 @@ public final class NamespaceTable {
         && left.versions() == right.versions();
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private NamespaceTable withClusterResources(CountTotals held) {
+    return held == heldClusterResources ? this : new NamespaceTable(records, usages, excessesByJob, held);
+  }
+
   private NamespaceTable withExcess(String jobName, ExcessUsage excess) {
     return new NamespaceTable(
         records,
         usages,
-        excessesByJob.with(jobName, excess.equals(ExcessUsage.NONE) ? null : excess));
+        excessesByJob.with(jobName, excess.equals(ExcessUsage.NONE) ? null : excess), heldClusterResources);
   }
 
   /** Adds the changes from {@code before} to {@code after}, of jobs that have no others here. */
@@ -159,23 +162,26 @@ public final class NamespaceTable {
             table[0] =
                 table[0].withUsage(
                     name,
-                    getUsage(name).replaceUsage(before.getUsage(name), after.getUsage(name))));
-    return table[0];
+                    getUsage(name).addChanges(before.getUsage(name), after.getUsage(name))));
+    return table[0].withClusterResources(heldClusterResources.addChanges(before.heldClusterResources, after.heldClusterResources));
   }
 
   public NamespaceTable recountUsages(Iterable<JobState> jobs) {
     NamespaceTable table =
-        new NamespaceTable(records, StringMap.createEmpty(), StringMap.createEmpty());
+        new NamespaceTable(records, StringMap.createEmpty(), StringMap.createEmpty(), CountTotals.NONE);
     for (JobState job : jobs) {
       table = table.replaceJob(job.name(), null, job);
     }
     return table;
   }
 
-  /** Returns the namespaces whose usage differs from that in {@code other}. */
+  /** Returns the namespaces whose usage differs from that in {@code other}. The cluster's counted resources count as the default namespace's. */
   public List<String> listDifferentUsages(NamespaceTable other) {
-    return Streams.concat(usages.getKeys().stream(), other.usages.getKeys().stream())
-        .filter(name -> !getUsage(name).equals(other.getUsage(name)))
+    boolean hasSameResources = heldClusterResources.equals(other.heldClusterResources);
+    return Streams.concat(
+            Streams.concat(usages.getKeys().stream(), other.usages.getKeys().stream())
+                .filter(name -> !getUsage(name).equals(other.getUsage(name))),
+            Stream.ofNullable(hasSameResources ? null : Namespaces.DEFAULT))
         .distinct()
         .sorted()
         .toList();

@@ -1,22 +1,12 @@
 package dev.tiller.core.state;
 
-import dev.tiller.core.model.Job;
-import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.model.NamedCounts;
-import dev.tiller.core.model.Resources;
-import dev.tiller.core.model.Rollout;
-import dev.tiller.core.state.ExcessUsage.Allowance;
-import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Sets;
+import java.util.Set;
 
 /**
- * Derived: what the jobs of a namespace may occupy, whether or not their tasks are placed, and what
- * their live tasks hold beyond that. See journal/namespaces.md.
+ * Derived: the sum of {@link JobUsage} over the jobs of a namespace. See journal/namespaces.md.
  *
  * @param cpuMillisPerWorker of system jobs, which count for every worker
- * @param heldClusterResources only what live tasks hold
  */
 public record NamespaceUsage(
     int jobCount,
@@ -24,12 +14,9 @@ public record NamespaceUsage(
     long memoryMib,
     long cpuMillisPerWorker,
     long memoryMibPerWorker,
-    NamedCounts devices,
-    NamedCounts devicesPerWorker,
-    NamedCounts heldClusterResources) {
+    CountTotals devices,
+    CountTotals devicesPerWorker) {
   public static final NamespaceUsage EMPTY = new NamespaceUsage(0, 0, 0, 0, 0);
-
-  private static final NamespaceUsage IDLE_JOB = new NamespaceUsage(1, 0, 0, 0, 0);
 
   public NamespaceUsage(
       int jobCount,
@@ -43,173 +30,8 @@ public record NamespaceUsage(
         memoryMib,
         cpuMillisPerWorker,
         memoryMibPerWorker,
-        NamedCounts.NONE,
-        NamedCounts.NONE,
-        NamedCounts.NONE);
-  }
-
-  /** What a job's record and versions request, whatever its slots hold. */
-  record Request(NamespaceUsage usage, Allowance allowance) {
-    private static final Request NONE = new Request(EMPTY, Allowance.NONE);
-
-    static Request ofJob(@Nullable JobState job) {
-      if (job == null) {
-        return NONE;
-      }
-      NamespaceUsage usage = ofRequests(job);
-      return new Request(usage, usage.getAllowance(job));
-    }
-  }
-
-  static NamespaceUsage ofJob(@Nullable JobState job, Request request, ExcessUsage excess) {
-    if (job == null) {
-      return EMPTY;
-    }
-    NamedCounts held = job.getSummary().heldClusterResources();
-    NamespaceUsage requested =
-        held.isEmpty() ? request.usage() : request.usage().withClusterResources(held);
-    Allowance allowance = request.allowance();
-    if (allowance.slotCount() > 0) {
-      return requested.raiseTo(
-          (long) allowance.slotCount() * allowance.cpuMillis() + excess.cpuMillis(),
-          (long) allowance.slotCount() * allowance.memoryMib() + excess.memoryMib(),
-          allowance.devices().times(allowance.slotCount()).plus(excess.devices()));
-    }
-    JobSummary summary = job.getSummary();
-    return allowance.slotCount() == Allowance.PER_WORKER
-        ? requested.raiseTo(excess.cpuMillis(), excess.memoryMib(), excess.devices())
-        : requested.raiseTo(
-            summary.heldCpuMillis(), summary.heldMemoryMib(), summary.heldDevices());
-  }
-
-  private NamespaceUsage withClusterResources(NamedCounts held) {
-    return new NamespaceUsage(
-        jobCount,
-        cpuMillis,
-        memoryMib,
-        cpuMillisPerWorker,
-        memoryMibPerWorker,
-        devices,
-        devicesPerWorker,
-        held);
-  }
-
-  private NamespaceUsage raiseTo(long minCpuMillis, long minMemoryMib, NamedCounts minDevices) {
-    return minCpuMillis <= cpuMillis
-            && minMemoryMib <= memoryMib
-            && devices.coversDemand(minDevices)
-        ? this
-        : new NamespaceUsage(
-            jobCount,
-            Math.max(cpuMillis, minCpuMillis),
-            Math.max(memoryMib, minMemoryMib),
-            cpuMillisPerWorker,
-            memoryMibPerWorker,
-            devices.max(minDevices),
-            devicesPerWorker,
-            heldClusterResources);
-  }
-
-  /** This must be the result of {@link #ofRequests} for {@code job}. */
-  private Allowance getAllowance(JobState job) {
-    if (cpuMillisPerWorker != 0 || memoryMibPerWorker != 0) {
-      return new Allowance(
-          Allowance.PER_WORKER,
-          (int) cpuMillisPerWorker,
-          (int) memoryMibPerWorker,
-          devicesPerWorker);
-    } else if ((cpuMillis == 0 && memoryMib == 0) || job.getSpec().getParallelism() > 0) {
-      // Under a parallelism, any slot may start, but only in place of another.
-      return Allowance.NONE;
-    }
-    int slotCount = (int) countSlots(job.getSpec());
-    Resources size = job.getSpec().getTask().getResources();
-    return hasStableRevision(job)
-        ? new Allowance(
-            slotCount,
-            size.getCpuMillis(),
-            size.getMemoryMib(),
-            NamedCounts.of(size.getDevicesList()))
-        : new Allowance(
-            slotCount,
-            (int) (cpuMillis / slotCount),
-            (int) (memoryMib / slotCount),
-            devices.dividedBy(slotCount));
-  }
-
-  private static boolean hasStableRevision(JobState job) {
-    JobVersion stable = job.findVersion(job.record().getStableVersion());
-    return stable != null && stable.getRevision() == job.getCurrentVersion().getRevision();
-  }
-
-  private static NamespaceUsage ofRequests(JobState job) {
-    if (!job.isVisible()) {
-      return EMPTY;
-    }
-    Job record = job.record();
-    JobSpec spec = job.getSpec();
-    if (record.getStopped() || record.getFinishedAtMs() != 0 || JobSpecs.isTemplate(spec)) {
-      return IDLE_JOB;
-    }
-    long cpuMillis = spec.getTask().getResources().getCpuMillis();
-    long memoryMib = spec.getTask().getResources().getMemoryMib();
-    NamedCounts currentDevices = NamedCounts.of(spec.getTask().getResources().getDevicesList());
-    NamedCounts devices = currentDevices;
-    long slotCount = countSlots(spec);
-    long largerSlotCount = 0;
-    if (record.hasRollout()
-        && (record.getRollout().getStatus() != Rollout.Status.SUCCEEDED
-            || record.getStableVersion() != record.getVersion())) {
-      // Any slot may still run an earlier version of this run, or be reverted to it.
-      for (JobVersion version : job.versions()) {
-        Resources earlier = version.getSpec().getTask().getResources();
-        NamedCounts earlierDevices = NamedCounts.of(earlier.getDevicesList());
-        if ((earlier.getCpuMillis() > cpuMillis
-                || earlier.getMemoryMib() > memoryMib
-                || !devices.coversDemand(earlierDevices))
-            && mayHaveTasks(record, version)) {
-          cpuMillis = Math.max(cpuMillis, earlier.getCpuMillis());
-          memoryMib = Math.max(memoryMib, earlier.getMemoryMib());
-          devices = devices.max(earlierDevices);
-        }
-        Resources size = spec.getTask().getResources();
-        if (earlier.getCpuMillis() > size.getCpuMillis()
-            || earlier.getMemoryMib() > size.getMemoryMib()
-            || !currentDevices.coversDemand(earlierDevices)) {
-          boolean isBounded =
-              version.getSpec().getType() != JobType.SYSTEM
-                  && job.findVersion(version.getVersion() - 1) != null;
-          largerSlotCount =
-              Math.max(largerSlotCount, isBounded ? countSlots(version.getSpec()) : slotCount);
-        }
-      }
-    }
-    // A return to the stable version starts no larger task, so only the existing ones count so.
-    long largeCount = hasStableRevision(job) ? Math.min(slotCount, largerSlotCount) : slotCount;
-    long otherCount = slotCount - largeCount;
-    Resources resources = spec.getTask().getResources();
-    return spec.getType() == JobType.SYSTEM
-        ? new NamespaceUsage(
-            1, 0, 0, cpuMillis, memoryMib, NamedCounts.NONE, devices, NamedCounts.NONE)
-        : new NamespaceUsage(
-            1,
-            largeCount * cpuMillis + otherCount * resources.getCpuMillis(),
-            largeCount * memoryMib + otherCount * resources.getMemoryMib(),
-            0,
-            0,
-            devices.times(largeCount).plus(currentDevices.times(otherCount)),
-            NamedCounts.NONE,
-            NamedCounts.NONE);
-  }
-
-  private static long countSlots(JobSpec spec) {
-    return (long) JobSpecs.countConcurrentSlots(spec) + spec.getUpdate().getMaxSurge();
-  }
-
-  private static boolean mayHaveTasks(Job job, JobVersion version) {
-    return job.getStableVersion() != 0
-        ? version.getVersion() >= job.getStableVersion()
-        : version.getRevision() == JobSpecs.computeRevision(version.getSpec(), job.getRunId());
+        CountTotals.NONE,
+        CountTotals.NONE);
   }
 
   public long getTotalCpuMillis(int workerCount) {
@@ -220,19 +42,33 @@ public record NamespaceUsage(
     return memoryMib + memoryMibPerWorker * workerCount;
   }
 
-  public NamedCounts getTotalDevices(int workerCount) {
-    return devices.plus(devicesPerWorker.times(workerCount));
+  public long getTotalDeviceCount(String kind, int workerCount) {
+    return devices.getCount(kind) + devicesPerWorker.getCount(kind) * workerCount;
   }
 
-  NamespaceUsage replaceUsage(NamespaceUsage removed, NamespaceUsage added) {
+  public Set<String> getDeviceKinds() {
+    return Sets.union(devices.getNames(), devicesPerWorker.getNames());
+  }
+
+  NamespaceUsage replaceJob(JobUsage removed, JobUsage added) {
     return new NamespaceUsage(
-        jobCount - removed.jobCount + added.jobCount,
-        cpuMillis - removed.cpuMillis + added.cpuMillis,
-        memoryMib - removed.memoryMib + added.memoryMib,
-        cpuMillisPerWorker - removed.cpuMillisPerWorker + added.cpuMillisPerWorker,
-        memoryMibPerWorker - removed.memoryMibPerWorker + added.memoryMibPerWorker,
-        devices.minus(removed.devices).plus(added.devices),
-        devicesPerWorker.minus(removed.devicesPerWorker).plus(added.devicesPerWorker),
-        heldClusterResources.minus(removed.heldClusterResources).plus(added.heldClusterResources));
+        jobCount - removed.jobCount() + added.jobCount(),
+        cpuMillis - removed.cpuMillis() + added.cpuMillis(),
+        memoryMib - removed.memoryMib() + added.memoryMib(),
+        cpuMillisPerWorker - removed.cpuMillisPerWorker() + added.cpuMillisPerWorker(),
+        memoryMibPerWorker - removed.memoryMibPerWorker() + added.memoryMibPerWorker(),
+        devices.replaceCounts(removed.devices(), added.devices()),
+        devicesPerWorker.replaceCounts(removed.devicesPerWorker(), added.devicesPerWorker()));
+  }
+
+  NamespaceUsage addChanges(NamespaceUsage before, NamespaceUsage after) {
+    return new NamespaceUsage(
+        jobCount - before.jobCount + after.jobCount,
+        cpuMillis - before.cpuMillis + after.cpuMillis,
+        memoryMib - before.memoryMib + after.memoryMib,
+        cpuMillisPerWorker - before.cpuMillisPerWorker + after.cpuMillisPerWorker,
+        memoryMibPerWorker - before.memoryMibPerWorker + after.memoryMibPerWorker,
+        devices.addChanges(before.devices, after.devices),
+        devicesPerWorker.addChanges(before.devicesPerWorker, after.devicesPerWorker));
   }
 }

@@ -12,6 +12,7 @@ import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.CountTotals;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
@@ -58,7 +59,7 @@ public final class ResourceEndpoints {
         state -> state.getNamespaces().getRecordCount(),
         state -> {
           NamedCounts limits = ClusterResources.getLimits(state);
-          NamedCounts used = state.getNamespaces().sumClusterResources();
+          CountTotals used = state.getNamespaces().getHeldClusterResources();
           return paging.selectByName(
               Sets.union(limits.getNames(), used.getNames()).stream(),
               name -> name,
