@@ -1,21 +1,26 @@
 package dev.tiller.core.jobs;
 
+import com.google.common.collect.Comparators;
 import dev.tiller.core.controller.queue.SharedJobQueue;
 import dev.tiller.core.decision.ClusterResources;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.UnitDemands.Trigger;
+import dev.tiller.core.jobs.UnitDemands.Turn;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.NamedCount;
 import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.ClusterState;
-import java.util.Comparator;
+import dev.tiller.core.state.CountTotals;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,45 +37,38 @@ public final class ClusterResourceQueue {
     BLOCKED
   }
 
-  private static final class Entry {
-    final String name;
-    final long rank;
-    final NamedCounts minDemand;
-    final NamedCounts totalDemand;
-    Status status;
-
-    Entry(String name, long rank, NamedCounts minDemand, NamedCounts totalDemand, Status status) {
-      this.name = name;
-      this.rank = rank;
-      this.minDemand = minDemand;
-      this.totalDemand = totalDemand;
-      this.status = status;
-    }
-
-    /** Returns what is left of {@code free} for later jobs. No count is negative. */
-    NamedCounts subtractKept(NamedCounts free, NamedCounts limits) {
-      return free.isEmpty() || status == Status.BLOCKED || !limits.coversDemand(minDemand)
-          ? free
-          : free.minus(status == Status.WAITING ? minDemand : totalDemand).max(NamedCounts.NONE);
+  /** {@code totalDemand} includes {@code minDemand}. */
+  private record Entry(Turn turn, NamedCounts minDemand, NamedCounts totalDemand, Status status) {
+    Entry withStatus(Status newStatus) {
+      return new Entry(turn, minDemand, totalDemand, newStatus);
     }
   }
 
-  private static final int ENTRIES_PER_WORK = 4;
+  /** The work of one query or change of {@link UnitDemands}. */
+  private static final int DEMAND_WORK = 5;
+
+  /** Bounds the changes of status in one call of {@link #wakeJobs}. */
+  private static final int MAX_CHANGED_COUNT = 64;
+
+  /** One call of {@link #wakeJobs} ends its checks after so many jobs that are still placing. */
+  private static final int MAX_PLACING_COUNT = 8;
 
   private final ProposedState proposed;
   private final SharedJobQueue queue;
   private final PlacementQueue placements;
-  private final NavigableSet<Entry> entries =
-      new TreeSet<>(
-          Comparator.<Entry>comparingLong(entry -> entry.rank).thenComparing(entry -> entry.name));
   private final Map<String, Entry> entriesByName = new HashMap<>();
-  private final Set<Entry> placingEntries = new LinkedHashSet<>();
+  private final Map<String, UnitDemands> demandsByResource = new HashMap<>();
 
-  // What the last call of wakeJobs saw.
-  private @Nullable ClusterState seenState;
-  private NamedCounts seenFree = NamedCounts.NONE;
-  private NamedCounts seenLimits = NamedCounts.NONE;
-  private boolean hasChangedEntries;
+  /** In the order in which they are to be checked. */
+  private final SequencedSet<String> placingNames = new LinkedHashSet<>();
+
+  /** The resources with a limit in which a trigger may have fired. */
+  private final SequencedSet<String> changedResources = new LinkedHashSet<>();
+
+  // The parts of the state that the queue has last read.
+  private ClusterInfo seenInfo = ClusterInfo.getDefaultInstance();
+  private NamedCounts limits = NamedCounts.NONE;
+  private CountTotals held = CountTotals.NONE;
 
   public ClusterResourceQueue(
       ProposedState proposed, SharedJobQueue queue, PlacementQueue placements) {
@@ -84,27 +82,31 @@ public final class ClusterResourceQueue {
     return !entriesByName.isEmpty() && entriesByName.containsKey(jobName);
   }
 
-  /** Returns {@code goal} with the free units that earlier jobs leave to it. */
+  /** Returns {@code goal} with the free units of its resources that earlier jobs leave to it. */
   JobGoal addUsableUnits(JobGoal goal) {
-    NamedCounts limits = ClusterResources.getLimits(proposed.getState());
-    NamedCounts free = computeFreeUnits(limits);
-    long rank = placements.computeRank(goal.job());
-    int visitedCount = 0;
-    for (Entry entry : entries) {
-      if (entry.rank > rank || entry.name.equals(goal.job().name()) || free.isEmpty()) {
-        break;
-      }
-      visitedCount++;
-      free = entry.subtractKept(free, limits);
-    }
-    proposed.addWork(visitedCount / ENTRIES_PER_WORK);
-    return goal.withUsableClusterResources(free);
+    readState();
+    var turn = new Turn(placements.computeRank(goal.job()), goal.job().name());
+    Entry own = entriesByName.get(turn.jobName());
+    Turn firstTurn = own == null ? turn : Comparators.min(turn, own.turn);
+    List<NamedCount> usable =
+        goal.job().versions().stream()
+            .flatMap(version ->
+                version.getSpec().getTask().getResources().getClusterResourcesList().stream())
+            .map(NamedCount::getName)
+            .distinct()
+            .map(resource -> NamedCounts.createEntry(resource, countUsable(resource, firstTurn)))
+            .toList();
+    return goal.withUsableClusterResources(NamedCounts.of(usable));
   }
 
-  private NamedCounts computeFreeUnits(NamedCounts limits) {
-    return limits
-        .minus(proposed.getState().getNamespaces().sumClusterResources())
-        .max(NamedCounts.NONE);
+  private long countUsable(String resource, Turn turn) {
+    proposed.addWork(DEMAND_WORK);
+    UnitDemands demands = demandsByResource.get(resource);
+    return Math.max(0, countFree(resource) - (demands == null ? 0 : demands.sumKeptBefore(turn)));
+  }
+
+  private long countFree(String resource) {
+    return Math.max(0, limits.getCount(resource) - held.getCount(resource));
   }
 
   /** Records what the job's empty slots need. Returns what they wait for, or an empty string. */
@@ -128,13 +130,13 @@ public final class ClusterResourceQueue {
       return "";
     }
     boolean isWaiting = !goal.usableClusterResources().coversDemand(minDemand);
+    readState();
     long rank =
         Ranks.createRank(
             goal.getSpec().getPriority(), false, placements.assignWaitingSinceMicros(name));
     putEntry(
         new Entry(
-            name,
-            rank,
+            new Turn(rank, name),
             minDemand,
             totalDemand.max(minDemand),
             isWaiting ? Status.WAITING : Status.PLACING));
@@ -142,34 +144,73 @@ public final class ClusterResourceQueue {
   }
 
   private void putEntry(Entry entry) {
-    Entry old = entriesByName.get(entry.name);
-    boolean needsScan =
-        hasChangedEntries
-            || (old != null
-                && (old.status != entry.status
-                    || old.rank != entry.rank
-                    || !old.minDemand.equals(entry.minDemand)));
-    removeJob(entry.name);
-    hasChangedEntries = needsScan;
-    entries.add(entry);
-    entriesByName.put(entry.name, entry);
+    String jobName = entry.turn.jobName();
+    removeJob(jobName);
+    entriesByName.put(jobName, entry);
     if (entry.status == Status.PLACING) {
-      placingEntries.add(entry);
+      placingNames.add(jobName);
     }
+    NamedCounts kept = entry.status == Status.WAITING ? entry.minDemand : entry.totalDemand;
+    if (entry.status == Status.BLOCKED || !limits.coversDemand(entry.minDemand)) {
+      kept = NamedCounts.NONE;
+    }
+    // A waiting job cannot start before any one resource that it lacks has enough units.
+    String awaitedResource =
+        entry.status == Status.WAITING
+            ? Objects.requireNonNullElse(
+                findLackingResource(entry), entry.minDemand.getNames().iterator().next())
+            : "";
+    for (String resource : entry.totalDemand.getNames()) {
+      long minCount = entry.minDemand.getCount(resource);
+      Trigger trigger = resource.equals(awaitedResource) ? Trigger.THRESHOLD_REACHED : Trigger.NONE;
+      if (entry.status == Status.BLOCKED && minCount > 0) {
+        trigger = Trigger.THRESHOLD_MISSED;
+      }
+      demandsByResource
+          .computeIfAbsent(resource, _ -> new UnitDemands())
+          .addDemand(entry.turn, kept.getCount(resource), minCount, trigger);
+      recordChange(resource);
+    }
+  }
+
+  private @Nullable String findLackingResource(Entry entry) {
+    for (String resource : entry.minDemand.getNames()) {
+      if (countUsable(resource, entry.turn) < entry.minDemand.getCount(resource)) {
+        return resource;
+      }
+    }
+    return null;
   }
 
   void removeJob(String jobName) {
     Entry old = entriesByName.remove(jobName);
-    if (old != null) {
-      entries.remove(old);
-      placingEntries.remove(old);
-      hasChangedEntries = true;
+    if (old == null) {
+      return;
     }
+    placingNames.remove(jobName);
+    for (String resource : old.totalDemand.getNames()) {
+      UnitDemands demands = Objects.requireNonNull(demandsByResource.get(resource));
+      demands.removeDemand(old.turn);
+      recordChange(resource);
+      if (demands.isEmpty()) {
+        demandsByResource.remove(resource);
+      }
+    }
+  }
+
+  private void recordChange(String resource) {
+    proposed.addWork(DEMAND_WORK);
+    if (limits.getCount(resource) > 0) {
+      changedResources.add(resource);
+    }
+  }
+
+  private Entry getEntry(String jobName) {
+    return Objects.requireNonNull(entriesByName.get(jobName));
   }
 
   /** It has no figure that changes with each start, because it is written to the job's record. */
   private String describeShortage(NamedCounts demand, NamedCounts usable) {
-    NamedCounts limits = ClusterResources.getLimits(proposed.getState());
     var text = new StringJoiner("; ");
     demand
         .toMap()
@@ -191,48 +232,75 @@ public final class ClusterResourceQueue {
     return text.toString();
   }
 
-  /** Gives a pass to each job that can now have units, or whose units a later job has taken. */
-  @SuppressWarnings("ReferenceEquality")
+  /**
+   * Gives a pass to the jobs that can now have units, or whose units another job has taken. If it
+   * leaves any to a later call, it has added work, so that another round follows.
+   */
   public void wakeJobs() {
-    if (entries.isEmpty()) {
-      seenState = null;
+    if (entriesByName.isEmpty()) {
       return;
     }
-    for (Entry entry : List.copyOf(placingEntries)) {
-      if (!queue.isDirty(entry.name) && !placements.isPlanning(entry.name)) {
-        entry.status = Status.BLOCKED;
-        placingEntries.remove(entry);
-        hasChangedEntries = true;
+    readState();
+    findBlockedJobs();
+    int changedCount = 0;
+    while (changedCount < MAX_CHANGED_COUNT && !changedResources.isEmpty()) {
+      String resource = changedResources.removeFirst();
+      UnitDemands demands = demandsByResource.get(resource);
+      Turn turn = demands == null ? null : demands.findTriggered(countFree(resource));
+      if (turn != null) {
+        changedCount++;
+        Entry entry = getEntry(turn.jobName());
+        Status status = findLackingResource(entry) == null ? Status.PLACING : Status.WAITING;
+        putEntry(entry.withStatus(status));
+        if (status != entry.status) {
+          queue.markDirty(turn.jobName());
+        }
       }
-    }
-    if (!hasChangedEntries && seenState == proposed.getState()) {
-      return;
-    }
-    seenState = proposed.getState();
-    NamedCounts limits = ClusterResources.getLimits(seenState);
-    NamedCounts free = computeFreeUnits(limits);
-    boolean hasNewLimits = !limits.equals(seenLimits);
-    if (hasChangedEntries || hasNewLimits || !free.equals(seenFree)) {
-      hasChangedEntries = false;
-      seenLimits = limits;
-      seenFree = free;
-      scanEntries(limits, hasNewLimits);
     }
   }
 
-  private void scanEntries(NamedCounts limits, boolean hasNewLimits) {
-    proposed.addWork(entries.size() / ENTRIES_PER_WORK);
-    NamedCounts free = seenFree;
-    for (Entry entry : entries) {
-      boolean hasUnits = free.coversDemand(entry.minDemand);
-      if (entry.status == Status.WAITING && hasUnits) {
-        entry.status = Status.PLACING;
-        placingEntries.add(entry);
-        queue.markDirty(entry.name);
-      } else if (hasNewLimits || (entry.status == Status.BLOCKED && !hasUnits)) {
-        queue.markDirty(entry.name);
+  /** A job that is still placing causes further steps, and so further calls for the unchecked. */
+  private void findBlockedJobs() {
+    int remainingCount = Math.min(placingNames.size(), MAX_CHANGED_COUNT);
+    int placingCount = 0;
+    while (remainingCount-- > 0 && placingCount < MAX_PLACING_COUNT) {
+      String jobName = placingNames.removeFirst();
+      if (queue.isDirty(jobName) || placements.isPlanning(jobName)) {
+        placingNames.add(jobName);
+        placingCount++;
+      } else {
+        putEntry(getEntry(jobName).withStatus(Status.BLOCKED));
       }
-      free = entry.subtractKept(free, limits);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void readState() {
+    ClusterState state = proposed.getState();
+    CountTotals oldHeld = held;
+    held = state.getNamespaces().getHeldClusterResources();
+    if (held != oldHeld && !entriesByName.isEmpty()) {
+      held.counts().forEachChange(oldHeld.counts(), (resource, _, _) -> recordChange(resource));
+    }
+    if (state.getClusterInfo() == seenInfo) {
+      return;
+    }
+    seenInfo = state.getClusterInfo();
+    NamedCounts oldLimits = limits;
+    limits = ClusterResources.getLimits(state);
+    for (String resource : limits.minus(oldLimits).getNames()) {
+      recordChange(resource);
+      UnitDemands demands = demandsByResource.get(resource);
+      List<Turn> turns = new ArrayList<>();
+      if (demands != null) {
+        // Only for a job beyond a limit does that limit change what it keeps, and its reason.
+        demands.forEachLargerDemand(
+            Math.min(limits.getCount(resource), oldLimits.getCount(resource)), turns::add);
+      }
+      for (Turn turn : turns) {
+        putEntry(getEntry(turn.jobName()));
+        queue.markDirty(turn.jobName());
+      }
     }
   }
 }
