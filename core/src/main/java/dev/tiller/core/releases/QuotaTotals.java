@@ -84,7 +84,8 @@ final class QuotaTotals {
   private NamedCounts selectLimitedKinds(ToLongFunction<String> getCount) {
     return NamedCounts.of(
         namespace.getQuotaDevicesList().stream()
-            .map(quota -> NamedCounts.createEntry(quota.getName(), getCount.applyAsLong(quota.getName())))
+            .map(quota ->
+                NamedCounts.createEntry(quota.getName(), getCount.applyAsLong(quota.getName())))
             .toList());
   }
 

@@ -189,8 +189,7 @@ record JobUsage(
     long otherCount = slotCount - largeCount;
     Resources resources = spec.getTask().getResources();
     return spec.getType() == JobType.SYSTEM
-        ? new JobUsage(
-            1, 0, 0, cpuMillis, memoryMib, NamedCounts.NONE, devices, NamedCounts.NONE)
+        ? new JobUsage(1, 0, 0, cpuMillis, memoryMib, NamedCounts.NONE, devices, NamedCounts.NONE)
         : new JobUsage(
             1,
             largeCount * cpuMillis + otherCount * resources.getCpuMillis(),

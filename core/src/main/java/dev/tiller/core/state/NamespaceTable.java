@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** The records of namespaces, and their derived usage. Immutable. */
 public final class NamespaceTable {
   public static final NamespaceTable EMPTY =
-      new NamespaceTable(StringMap.createEmpty(), StringMap.createEmpty(), StringMap.createEmpty(), CountTotals.NONE);
+      new NamespaceTable(
+          StringMap.createEmpty(),
+          StringMap.createEmpty(),
+          StringMap.createEmpty(),
+          CountTotals.NONE);
 
   private static final Namespace UNLIMITED_DEFAULT =
       Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
@@ -28,7 +32,8 @@ public final class NamespaceTable {
   private NamespaceTable(
       StringMap<Namespace> records,
       StringMap<NamespaceUsage> usages,
-      StringMap<ExcessUsage> excessesByJob, CountTotals heldClusterResources) {
+      StringMap<ExcessUsage> excessesByJob,
+      CountTotals heldClusterResources) {
     this.heldClusterResources = heldClusterResources;
     this.excessesByJob = excessesByJob;
     this.records = records;
@@ -101,14 +106,16 @@ public final class NamespaceTable {
   }
 
   public NamespaceTable withRecord(String name, @Nullable Namespace record) {
-    return new NamespaceTable(records.with(name, record), usages, excessesByJob, heldClusterResources);
+    return new NamespaceTable(
+        records.with(name, record), usages, excessesByJob, heldClusterResources);
   }
 
   NamespaceTable withUsage(String name, NamespaceUsage usage) {
     return new NamespaceTable(
         records,
         usages.with(name, usage.equals(NamespaceUsage.EMPTY) ? null : usage),
-        excessesByJob, heldClusterResources);
+        excessesByJob,
+        heldClusterResources);
   }
 
   public NamespaceTable replaceJob(
@@ -125,7 +132,11 @@ public final class NamespaceTable {
       return table;
     }
     String name = Namespaces.getNamespace(jobName);
-    return table.withUsage(name, getUsage(name).replaceJob(removed, added)).withClusterResources(heldClusterResources.replaceCounts(removed.heldClusterResources(), added.heldClusterResources()));
+    return table
+        .withUsage(name, getUsage(name).replaceJob(removed, added))
+        .withClusterResources(
+            heldClusterResources.replaceCounts(
+                removed.heldClusterResources(), added.heldClusterResources()));
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -138,14 +149,17 @@ public final class NamespaceTable {
 
   @SuppressWarnings("ReferenceEquality")
   private NamespaceTable withClusterResources(CountTotals held) {
-    return held == heldClusterResources ? this : new NamespaceTable(records, usages, excessesByJob, held);
+    return held == heldClusterResources
+        ? this
+        : new NamespaceTable(records, usages, excessesByJob, held);
   }
 
   private NamespaceTable withExcess(String jobName, ExcessUsage excess) {
     return new NamespaceTable(
         records,
         usages,
-        excessesByJob.with(jobName, excess.equals(ExcessUsage.NONE) ? null : excess), heldClusterResources);
+        excessesByJob.with(jobName, excess.equals(ExcessUsage.NONE) ? null : excess),
+        heldClusterResources);
   }
 
   /** Adds the changes from {@code before} to {@code after}, of jobs that have no others here. */
@@ -161,21 +175,25 @@ public final class NamespaceTable {
         (name, _, _) ->
             table[0] =
                 table[0].withUsage(
-                    name,
-                    getUsage(name).addChanges(before.getUsage(name), after.getUsage(name))));
-    return table[0].withClusterResources(heldClusterResources.addChanges(before.heldClusterResources, after.heldClusterResources));
+                    name, getUsage(name).addChanges(before.getUsage(name), after.getUsage(name))));
+    return table[0].withClusterResources(
+        heldClusterResources.addChanges(before.heldClusterResources, after.heldClusterResources));
   }
 
   public NamespaceTable recountUsages(Iterable<JobState> jobs) {
     NamespaceTable table =
-        new NamespaceTable(records, StringMap.createEmpty(), StringMap.createEmpty(), CountTotals.NONE);
+        new NamespaceTable(
+            records, StringMap.createEmpty(), StringMap.createEmpty(), CountTotals.NONE);
     for (JobState job : jobs) {
       table = table.replaceJob(job.name(), null, job);
     }
     return table;
   }
 
-  /** Returns the namespaces whose usage differs from that in {@code other}. The cluster's counted resources count as the default namespace's. */
+  /**
+   * Returns the namespaces whose usage differs from that in {@code other}. The cluster's counted
+   * resources count as the default namespace's.
+   */
   public List<String> listDifferentUsages(NamespaceTable other) {
     boolean hasSameResources = heldClusterResources.equals(other.heldClusterResources);
     return Streams.concat(

@@ -174,7 +174,8 @@ public final class StateBudget {
   public static long chargeIdempotencyRecord(IdempotencyRecordOrBuilder record) {
     int textLength =
         record.getResult().getMessage().length() + record.getResult().getJobName().length();
-    return IDEMPOTENCY_RECORD_BYTES + (textLength == 0 ? 0 : SpecPart.ELEMENT_BYTES + 2L * textLength);
+    return IDEMPOTENCY_RECORD_BYTES
+        + (textLength == 0 ? 0 : SpecPart.ELEMENT_BYTES + 2L * textLength);
   }
 
   /**

@@ -104,7 +104,8 @@ class RandomBudgetTest {
   private void playWorkers() {
     switch (random.nextInt(6)) {
       case 0, 1 -> fleet.reportUntilSettled();
-      case 2 -> fleet.reportEnds(fixture.findTasks(task -> !Slots.isStarted(task)), StopReason.FAILED);
+      case 2 ->
+          fleet.reportEnds(fixture.findTasks(task -> !Slots.isStarted(task)), StopReason.FAILED);
       case 3 -> fixture.advanceBy(20_000);
       default -> {}
     }

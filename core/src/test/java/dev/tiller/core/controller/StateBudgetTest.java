@@ -232,7 +232,12 @@ class StateBudgetTest {
     JobSpec.Builder spec = createSpec("job", 9, 100);
     fillStrings(spec, "x".repeat(10_000));
     // These are stored as chunks.
-    spec.setName("job").setType(JobType.BATCH).getTaskBuilder().clearCommand().clearEnv().clearFiles();
+    spec.setName("job")
+        .setType(JobType.BATCH)
+        .getTaskBuilder()
+        .clearCommand()
+        .clearEnv()
+        .clearFiles();
     ProposedState proposed = new ProposedState(ClusterState.EMPTY, 1, 1);
     proposed.commitTransaction(JobVersions.writeSpec(proposed, null, spec.build()));
     long chargeBytes = StateBudget.getChargeBytes(proposed.getState());
@@ -240,7 +245,8 @@ class StateBudgetTest {
 
     for (int count = 8; count > 0; count--) {
       JobState job = proposed.getState().findJob("job");
-      proposed.commitTransaction(JobVersions.writeSpec(proposed, job, spec.setCount(count).build()));
+      proposed.commitTransaction(
+          JobVersions.writeSpec(proposed, job, spec.setCount(count).build()));
       assertThat(StateBudget.getChargeBytes(proposed.getState())).isEqualTo(chargeBytes);
     }
   }

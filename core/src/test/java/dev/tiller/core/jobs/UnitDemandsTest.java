@@ -24,8 +24,7 @@ class UnitDemandsTest {
       } else {
         Trigger trigger = Trigger.values()[Math.max(0, random.nextInt(-10, 3))];
         expected.put(turn, new Demand(random.nextInt(4), random.nextInt(1, 9), trigger));
-        demands.addDemand(
-            turn, expected.get(turn).keptCount, expected.get(turn).minCount, trigger);
+        demands.addDemand(turn, expected.get(turn).keptCount, expected.get(turn).minCount, trigger);
       }
 
       assertThat(demands.sumKeptBefore(turn))

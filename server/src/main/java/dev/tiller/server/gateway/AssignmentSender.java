@@ -89,7 +89,8 @@ final class AssignmentSender {
   private long awaitedBytes;
   private long laterBytes;
 
-  AssignmentSender(WorkerConnection connection, LaunchVerifier verifier, PeerContents peerContents) {
+  AssignmentSender(
+      WorkerConnection connection, LaunchVerifier verifier, PeerContents peerContents) {
     this.peerContents = peerContents;
     this.verifier = verifier;
     this.connection = connection;

@@ -58,7 +58,11 @@ final class Session {
   private @Nullable WorkerInfo matchedInfo;
   private @Nullable Worker authorizedRecord;
 
-  Session(WorkerConnection connection, Registration registration, LaunchVerifier launchVerifier, PeerContents peerContents) {
+  Session(
+      WorkerConnection connection,
+      Registration registration,
+      LaunchVerifier launchVerifier,
+      PeerContents peerContents) {
     this.connection = connection;
     this.registration = registration;
     this.volumes =

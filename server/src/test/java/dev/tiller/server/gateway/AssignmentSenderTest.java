@@ -159,7 +159,8 @@ class AssignmentSenderTest implements WorkerConnection {
       Task.Builder task = Task.newBuilder().setId(firstTaskId + index).setGangSize(taskCount);
       // The worker with the id 0 has four of the tasks.
       task.setWorkerId(index < 4 ? 0 : 1);
-      IntStream.range(0, 16).forEach(port -> task.addPorts(20_000 + (int) task.getId() % 2000 * 16 + port));
+      IntStream.range(0, 16)
+          .forEach(port -> task.addPorts(20_000 + (int) task.getId() % 2000 * 16 + port));
       write.addPutSlots(Slot.newBuilder().setIndex(index).setTask(task));
     }
     Transaction.Builder transaction = Transaction.newBuilder().setRepair(true).addJobWrites(write);

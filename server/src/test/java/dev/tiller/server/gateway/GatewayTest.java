@@ -81,7 +81,8 @@ class GatewayTest implements GatewayHost {
       Connection connection = connectWorker(workerId);
       Registration.Builder registration =
           Registration.newBuilder().setInfo(state.findWorker(workerId).info()).setIncarnation(1);
-      session = new Session(connection, registration.build(), new LaunchVerifier(), new PeerContents());
+      session =
+          new Session(connection, registration.build(), new LaunchVerifier(), new PeerContents());
       sender.queueProbeResult(session, ProbeResult.newBuilder().setAnswered(true).build());
     }
     int sentCount = batches.size();

@@ -48,7 +48,7 @@ final class LaunchUnpacker {
         ContentId.listIds(launch.getTemplate()),
         (id, entry) -> {
           dataByEntry.size(Math.max(dataByEntry.size(), entry + 1));
-          dataByEntry.set(entry, takeChunk(supplied, id));
+          dataByEntry.set(entry, SharedContent.internChunk(takeChunk(supplied, id)));
         });
   }
 

@@ -2,6 +2,7 @@ package dev.tiller.worker.driver;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
@@ -15,6 +16,7 @@ public final class SharedContent {
   public static final int MIN_SHARED_BYTES = 1024;
 
   private static final Interner<String> TEXTS = Interners.newWeakInterner();
+  private static final Interner<ByteString> CHUNKS = Interners.newWeakInterner();
   private static final Interner<TaskTemplate> TEMPLATES = Interners.newWeakInterner();
 
   private SharedContent() {}
@@ -61,6 +63,11 @@ public final class SharedContent {
     return variables.stream()
         .map(entry -> entry.toBuilder().setValue(function.apply(entry.getValue())).build())
         .toList();
+  }
+
+  /** Each connection retains up to 16 MiB of chunks, and a simulated fleet has thousands. */
+  public static ByteString internChunk(ByteString chunk) {
+    return chunk.size() < MIN_SHARED_BYTES ? chunk : CHUNKS.intern(chunk);
   }
 
   public static String internText(String text) {

@@ -148,7 +148,7 @@ final class JobWriter {
             || JobLinks.isBeingPurged(updated) != JobLinks.isBeingPurged(old)
             || updated.slots().size() != old.slots().size()
             || (write.getDeletedSlotIndexesCount() > 0
- && updated.slots().findLastKey() != old.slots().findLastKey()),
+                && updated.slots().findLastKey() != old.slots().findLastKey()),
         slots.changesUsage);
   }
 

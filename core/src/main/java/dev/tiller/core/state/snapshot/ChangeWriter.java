@@ -66,8 +66,7 @@ final class ChangeWriter {
 
   /** The caller must compare the digest of the result with that of the state. */
   SnapshotCheckpoint writeJobsAndKeys() throws IOException {
-    long addedDigest =
-        writeGroups(Lists.partition(jobChanges, JOBS_PER_GROUP), this::encodeJobs);
+    long addedDigest = writeGroups(Lists.partition(jobChanges, JOBS_PER_GROUP), this::encodeJobs);
     IdempotencyGeneration empty = IdempotencyGeneration.createEmpty(0);
     // Rotations replace the loaded generations, as they did those of the state.
     if (continues(state.currentGeneration, before.currentGeneration)
@@ -158,7 +157,10 @@ final class ChangeWriter {
             JobWrite.newBuilder()
                 .setName(job.name())
                 .setJob(job.record())
-                .addAllPutVersions(FeatureLevels.hasLevel5(state) ? StoredVersions.omitRepeatedParts(job.versions()) : job.versions())
+                .addAllPutVersions(
+                    FeatureLevels.hasLevel5(state)
+                        ? StoredVersions.omitRepeatedParts(job.versions())
+                        : job.versions())
                 .addAllPutSlots(job.slots().toList()))
         .build();
   }

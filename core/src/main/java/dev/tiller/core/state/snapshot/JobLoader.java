@@ -100,7 +100,8 @@ final class JobLoader {
     long nameHash = Digests.hashName(name);
     var hashes = new PendingHashes();
     VersionWriter writer = new VersionWriter(nameHash, List.of(), hashes);
-    List<JobVersion> versions = writer.writeVersions(write, StoredVersions.restoreParts(write.getPutVersionsList()));
+    List<JobVersion> versions =
+        writer.writeVersions(write, StoredVersions.restoreParts(write.getPutVersionsList()));
     long definitionSum =
         writer.addedDigest
             + hashes.computeSum()

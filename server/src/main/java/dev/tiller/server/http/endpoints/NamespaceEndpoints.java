@@ -123,7 +123,13 @@ public final class NamespaceEndpoints {
         new Amounts(
             Units.formatCpu(usage.getTotalCpuMillis(workerCount)),
             Units.formatMemory(usage.getTotalMemoryMib(workerCount)),
-            formatDevices(usage.getDeviceKinds().stream().sorted().map(kind -> NamedCounts.createEntry(kind, usage.getTotalDeviceCount(kind, workerCount))).filter(devices -> devices.getCount() != 0).toList())),
+            formatDevices(
+                usage.getDeviceKinds().stream()
+                    .sorted()
+                    .map(kind ->
+                        NamedCounts.createEntry(kind, usage.getTotalDeviceCount(kind, workerCount)))
+                    .filter(devices -> devices.getCount() != 0)
+                    .toList())),
         state.getNamespaces().getWeight(namespace.getName()));
   }
 
