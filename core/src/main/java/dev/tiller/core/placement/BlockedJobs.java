@@ -22,9 +22,17 @@ import org.jspecify.annotations.Nullable;
  * The jobs whose tasks fit nowhere, indexed by what they lack: a class of workers, and a size. A
  * worker lists the narrow classes that it belongs to. The broad ones are too large for that, and
  * are indexed by their smallest job instead.
+ *
+ * <p>A job's charge in the state budget covers a small narrow class, or a broad one. The larger
+ * narrow classes share a fixed number of list entries, beyond which further ones become broad.
  */
 public final class BlockedJobs {
   private static final int MAX_NARROW_WORKER_COUNT = 128;
+  private static final int MAX_SMALL_WORKER_COUNT = 16;
+
+  /** Takes about 12 MB. */
+  private static final int MAX_LISTED_COUNT = 250_000;
+
   private static final int UPDATE_WORK = 30;
   private static final int CLASS_VISIT_WORK = 10;
 
@@ -74,12 +82,18 @@ public final class BlockedJobs {
     }
     WorkerClass workerClass = job.position.workerClass();
     if (workerClass.workerBits == null
-        && matchingWorkers.cardinality() <= MAX_NARROW_WORKER_COUNT) {
+        && matchingWorkers.cardinality() <= getMaxNarrowWorkerCount()) {
       matchingWorkers.stream().forEach(workerId -> addWorker(workerClass, workerId));
     } else {
       makeBroad(workerClass).or(matchingWorkers);
     }
     return workerClass;
+  }
+
+  private int getMaxNarrowWorkerCount() {
+    return narrowClassesByWorker.size() < MAX_LISTED_COUNT
+        ? MAX_NARROW_WORKER_COUNT
+        : MAX_SMALL_WORKER_COUNT;
   }
 
   private WorkerClass createClass(Placement placement) {
@@ -145,7 +159,8 @@ public final class BlockedJobs {
   private void addWorker(WorkerClass workerClass, int workerId) {
     proposed.addWork(1);
     if (workerClass.workerBits != null
-        || workerClass.listedWorkerIds.size() > MAX_NARROW_WORKER_COUNT) {
+        || (workerClass.listedWorkerIds.size() > getMaxNarrowWorkerCount()
+            && !workerClass.listedWorkerIds.contains(workerId))) {
       makeBroad(workerClass).set(workerId);
     } else if (workerClass.listedWorkerIds.add(workerId)) {
       narrowClassesByWorker.put(workerId, workerClass);
@@ -176,6 +191,7 @@ public final class BlockedJobs {
     proposed.addWork(workerClass.listedWorkerIds.size());
     workerClass.listedWorkerIds.forEach(id -> narrowClassesByWorker.remove(id, workerClass));
     workerClass.listedWorkerIds.clear();
+    workerClass.listedWorkerIds.trim();
   }
 
   private void updateBroadClass(WorkerClass workerClass) {

@@ -2,7 +2,6 @@ package dev.tiller.core.placement;
 
 import dev.tiller.core.model.Placement;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ public final class WorkerClass {
   final FitTree<WaitingJob> jobs = new FitTree<>();
 
   /** The members of a narrow class; empty for a broad one. */
-  public final IntSet listedWorkerIds = new IntOpenHashSet(0);
+  public final IntOpenHashSet listedWorkerIds = new IntOpenHashSet(0);
 
   /** The members of a broad class. */
   public @Nullable BitSet workerBits;

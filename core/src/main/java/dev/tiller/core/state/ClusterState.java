@@ -53,7 +53,7 @@ public final class ClusterState {
   // Derived; see StateBudget.
   public long recordChargeBytes;
   public long slotGrowthBytes;
-  public long systemSlotChargeBytes;
+  public long chargeBitsPerWorker;
   public StringMap<NamespaceCharge> namespaceCharges = StringMap.createEmpty();
   // Derived; see hasShortLeaseTask.
   public int shortLeaseTaskCount;
@@ -89,7 +89,7 @@ public final class ClusterState {
     contents = source.contents;
     recordChargeBytes = source.recordChargeBytes;
     slotGrowthBytes = source.slotGrowthBytes;
-    systemSlotChargeBytes = source.systemSlotChargeBytes;
+    chargeBitsPerWorker = source.chargeBitsPerWorker;
     namespaceCharges = source.namespaceCharges;
     shortLeaseTaskCount = source.shortLeaseTaskCount;
     workers = source.workers;

@@ -158,10 +158,11 @@ public final class SpecPart<T> {
     return chargeMessage(task, elementCount) - task.getContentIds().size();
   }
 
+  /** While a job is blocked, the leader also indexes its class of workers by the values. */
   private static long chargePlacement(Placement placement) {
-    long elementCount = placement.getDatacentersCount();
+    long elementCount = 3L * placement.getDatacentersCount();
     for (Constraint constraint : placement.getConstraintsList()) {
-      elementCount += 3 + constraint.getValuesCount();
+      elementCount += 3 + 3L * constraint.getValuesCount();
     }
     return chargeMessage(placement, elementCount);
   }

@@ -11,6 +11,7 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -32,7 +33,10 @@ public final class StateBudget {
   /** For connections, requests and events, which have their own bounds. */
   private static final long RESERVED_HEAP_BYTES = 256 << 20;
 
-  /** A reload holds two states, and the collector needs the remainder. */
+  /**
+   * A reload holds two states, and a leader one state and its indexes of waiting jobs. The
+   * collector needs the remainder.
+   */
   private static final int BUDGET_PERCENT = 40;
 
   private static final long MIN_BUDGET_BYTES = 16 << 20;
@@ -86,7 +90,7 @@ public final class StateBudget {
         + (long) state.tokens.size() * TOKEN_BYTES
         + state.secrets.getChargeBytes()
         + state.releases.getChargeBytes()
-        + state.systemSlotChargeBytes * state.workers.size();
+        + state.chargeBitsPerWorker * state.workers.size() / Byte.SIZE;
   }
 
   public static boolean isExhausted(ClusterState state) {
@@ -129,7 +133,7 @@ public final class StateBudget {
     String name = Namespaces.getNamespace(qualifiedName);
     NamespaceCharge charge = after.namespaceCharges.getOrDefault(name, NamespaceCharge.NONE);
     long namespaceBytes =
-        Math.min(chargeBytes, charge.bytes() + charge.bytesPerWorker() * after.workers.size());
+        Math.min(chargeBytes, charge.bytes() + charge.bitsPerWorker() * after.workers.size() / Byte.SIZE);
     return BudgetShares.isWithinShare(namespaceBytes, addedBytes, budgetBytes - chargeBytes)
         ? null
         : ("namespace=%s has exhausted its share of the state budget: this change needs %d bytes, and"
@@ -222,10 +226,10 @@ public final class StateBudget {
     NamespaceCharge removed = computeJobCharge(old);
     NamespaceCharge added = computeJobCharge(updated);
     long addedBytes = added.bytes() - removed.bytes();
-    long addedBytesPerWorker = added.bytesPerWorker() - removed.bytesPerWorker();
+    long addedBitsPerWorker = added.bitsPerWorker() - removed.bitsPerWorker();
     state.recordChargeBytes += addedBytes;
-    state.systemSlotChargeBytes += addedBytesPerWorker;
-    chargeNamespace(state, name, addedBytes, addedBytesPerWorker);
+    state.chargeBitsPerWorker += addedBitsPerWorker;
+    chargeNamespace(state, name, addedBytes, addedBitsPerWorker);
   }
 
   /** {@code addedSpecBytes} is the change of {@link #chargeVersion} over the job's versions. */
@@ -254,18 +258,18 @@ public final class StateBudget {
 
   /** {@code qualifiedName} is that of a job or a secret. */
   public static void chargeNamespace(
-      ClusterState state, String qualifiedName, long addedBytes, long addedBytesPerWorker) {
-    if (addedBytes == 0 && addedBytesPerWorker == 0) {
+      ClusterState state, String qualifiedName, long addedBytes, long addedBitsPerWorker) {
+    if (addedBytes == 0 && addedBitsPerWorker == 0) {
       return;
     }
-    addCharge(state, Namespaces.getNamespace(qualifiedName), addedBytes, addedBytesPerWorker);
+    addCharge(state, Namespaces.getNamespace(qualifiedName), addedBytes, addedBitsPerWorker);
   }
 
   /** Adds to {@code state} what the charges gained from {@code before} to {@code after}. */
   static void addChargeChanges(ClusterState state, ClusterState before, ClusterState after) {
     state.recordChargeBytes += after.recordChargeBytes - before.recordChargeBytes;
     state.slotGrowthBytes += after.slotGrowthBytes - before.slotGrowthBytes;
-    state.systemSlotChargeBytes += after.systemSlotChargeBytes - before.systemSlotChargeBytes;
+    state.chargeBitsPerWorker += after.chargeBitsPerWorker - before.chargeBitsPerWorker;
     after.namespaceCharges.forEachChange(
         before.namespaceCharges,
         (name, old, updated) -> {
@@ -275,15 +279,15 @@ public final class StateBudget {
               state,
               name,
               added.bytes() - removed.bytes(),
-              added.bytesPerWorker() - removed.bytesPerWorker());
+              added.bitsPerWorker() - removed.bitsPerWorker());
         });
   }
 
   private static void addCharge(
-      ClusterState state, String namespace, long addedBytes, long addedBytesPerWorker) {
+      ClusterState state, String namespace, long addedBytes, long addedBitsPerWorker) {
     NamespaceCharge old = state.namespaceCharges.getOrDefault(namespace, NamespaceCharge.NONE);
     var charge =
-        new NamespaceCharge(old.bytes() + addedBytes, old.bytesPerWorker() + addedBytesPerWorker);
+        new NamespaceCharge(old.bytes() + addedBytes, old.bitsPerWorker() + addedBitsPerWorker);
     state.namespaceCharges =
         state.namespaceCharges.with(namespace, charge.equals(NamespaceCharge.NONE) ? null : charge);
   }
@@ -319,7 +323,15 @@ public final class StateBudget {
       bytes += 2L * (SpecPart.ELEMENT_BYTES + change.getTag().length());
     }
     bytes += 2L * (job.name().length() + Long.BYTES * record.getWaitingLaunchesAtMsCount());
-    return new NamespaceCharge(JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker);
+    // While a job is blocked, the leader has a bit for each worker, unless its class is shared.
+    boolean mayHaveOwnClass = active && job.versions().stream().anyMatch(StateBudget::limitsWorkers);
+    return new NamespaceCharge(
+        JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker * Byte.SIZE + (mayHaveOwnClass ? 1 : 0));
+  }
+
+  private static boolean limitsWorkers(JobVersion version) {
+    Placement placement = version.getSpec().getPlacement();
+    return placement.getConstraintsCount() + placement.getDatacentersCount() > 0;
   }
 
   /** An automatic revert cannot be refused, so the job is charged for it while it may happen. */

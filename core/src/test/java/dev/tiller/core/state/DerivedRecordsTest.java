@@ -23,7 +23,7 @@ class DerivedRecordsTest {
         state.findWorker("a") != null,
         state.hasShortLeaseTask(),
         state.recordChargeBytes,
-        state.systemSlotChargeBytes,
+        state.chargeBitsPerWorker,
         state.namespaceCharges.getOrDefault("default", NamespaceCharge.NONE));
   }
 
@@ -53,7 +53,7 @@ class DerivedRecordsTest {
       case "names" -> damaged.workerIdsByName = damaged.workerIdsByName.with("a", null);
       case "shortLeases" -> damaged.shortLeaseTaskCount++;
       case "charge" -> damaged.recordChargeBytes = Long.MAX_VALUE / 2;
-      case "systemCharge" -> damaged.systemSlotChargeBytes++;
+      case "systemCharge" -> damaged.chargeBitsPerWorker++;
       case "namespaceCharge" -> damaged.namespaceCharges = ClusterState.EMPTY.namespaceCharges;
       case "checksum" ->
           damaged =

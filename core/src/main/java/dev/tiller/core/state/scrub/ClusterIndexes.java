@@ -23,7 +23,7 @@ final class ClusterIndexes {
         || expected.recordChargeBytes != state.recordChargeBytes
         || expected.shortLeaseTaskCount != state.shortLeaseTaskCount
         || expected.slotGrowthBytes != state.slotGrowthBytes
-        || expected.systemSlotChargeBytes != state.systemSlotChargeBytes;
+        || expected.chargeBitsPerWorker != state.chargeBitsPerWorker;
   }
 
   static ClusterState rebuildIndexes(ClusterState state) {
@@ -34,7 +34,7 @@ final class ClusterIndexes {
     rebuilt.recordChargeBytes = 0;
     rebuilt.slotGrowthBytes = 0;
     rebuilt.shortLeaseTaskCount = 0;
-    rebuilt.systemSlotChargeBytes = 0;
+    rebuilt.chargeBitsPerWorker = 0;
     for (JobState job : state.getJobs()) {
       rebuilt.jobLinks = rebuilt.jobLinks.replaceJob(job.name(), null, job);
       List<JobVersion> versions = job.versions();
