@@ -110,9 +110,7 @@ public record ReleaseCheck(
         .orElse(null);
   }
 
-  /**
-   * Returns what an apply adds to the charge of its undo set, and by the versions that it stops.
-   */
+  /** Returns what an apply adds to the charge of its undo set. */
   private static long computeUndoBytes(
       ClusterState state, Release release, List<ReleaseChange> changes) {
     var undoLog = new UndoLog(state, release, release.getNumber() + 1);
@@ -124,7 +122,6 @@ public record ReleaseCheck(
       boolean changesJob = change.getAction() != Action.KEEP;
       if (Releases.isPrune(change)) {
         changesJob = job != null && isOwned && job.record().getFinishedAtMs() == 0;
-        addedBytes += job != null && changesJob ? StateBudget.chargeSpec(job.getSpec()) : 0;
       } else if (!changesJob && (isOwned || job == null)) {
         continue;
       }

@@ -133,7 +133,9 @@ public final class StateBudget {
     String name = Namespaces.getNamespace(qualifiedName);
     NamespaceCharge charge = after.namespaceCharges.getOrDefault(name, NamespaceCharge.NONE);
     long namespaceBytes =
-        Math.min(chargeBytes, charge.bytes() + charge.bitsPerWorker() * after.workers.size() / Byte.SIZE);
+        Math.min(
+            chargeBytes,
+            charge.bytes() + charge.bitsPerWorker() * after.workers.size() / Byte.SIZE);
     return BudgetShares.isWithinShare(namespaceBytes, addedBytes, budgetBytes - chargeBytes)
         ? null
         : ("namespace=%s has exhausted its share of the state budget: this change needs %d bytes, and"
@@ -324,7 +326,8 @@ public final class StateBudget {
     }
     bytes += 2L * (job.name().length() + Long.BYTES * record.getWaitingLaunchesAtMsCount());
     // While a job is blocked, the leader has a bit for each worker, unless its class is shared.
-    boolean mayHaveOwnClass = active && job.versions().stream().anyMatch(StateBudget::limitsWorkers);
+    boolean mayHaveOwnClass =
+        active && job.versions().stream().anyMatch(StateBudget::limitsWorkers);
     return new NamespaceCharge(
         JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker * Byte.SIZE + (mayHaveOwnClass ? 1 : 0));
   }
