@@ -25,5 +25,8 @@ The record that precedes each change now holds the term, the leader and the posi
 
 `LateCommandTest` has a case for each row. The cost: a transfer that meets two unrelated elections must be requested again. The check needs feature level 3.
 
-**What remains.** A retry without the header, such as one from a new process, cannot be recognized after its record is gone: that would take unbounded
-memory. `LateWriteApiTest.retryWithAnExpiredKeyDoesNotOverwriteANewerWrite` shows that, and is expected to fail: the retry creates another version.
+**A repeated command.** A new process of the CLI knew no age. The key that it prints now ends with its time of creation, from which a repeat computes the header (`UnknownOutcomeTest`).
+That uses the wall clock; one that is behind gives a smaller age, as before.
+
+**What remains.** A retry with an opaque key and without the header cannot be recognized after its record is gone. To answer it and a new request differently, the cluster must tell any set of
+past keys from its complement, which takes memory in proportion to all writes ever made; a filter of fixed size would instead refuse more and more new writes. `LateWriteApiTest.retryWithAnExpiredKeyDoesNotOverwriteANewerWrite` shows that, and is expected to fail: the retry creates another version.

@@ -78,6 +78,7 @@ class UnknownOutcomeTest {
   @Test
   void commandWithAnUnknownOutcomePrintsTheKeyThatRepeatsItsRequest() throws Exception {
     Set<String> receivedKeys = ConcurrentHashMap.newKeySet();
+    Set<String> receivedKeyAges = ConcurrentHashMap.newKeySet();
     Vertx vertx = Vertx.vertx();
     try {
       int port =
@@ -85,6 +86,7 @@ class UnknownOutcomeTest {
               .createHttpServer()
               .requestHandler(request -> {
                 receivedKeys.addAll(request.headers().getAll("idempotency-key"));
+                receivedKeyAges.add(request.headers().contains("tiller-key-age-ms") ? "aged" : "new");
                 request
                     .response()
                     .setStatusCode(500)
@@ -101,9 +103,11 @@ class UnknownOutcomeTest {
 
       assertThat(first.exitCode()).isEqualTo(ExitCodes.OUTCOME_UNKNOWN);
       assertThat(option.find()).as(first.stderr()).isTrue();
+      receivedKeyAges.clear();
       assertThat(cli.runCommand("job", "restart", address, option.group(), "web").exitCode())
           .isEqualTo(ExitCodes.OUTCOME_UNKNOWN);
       assertThat(receivedKeys).hasSize(1);
+      assertThat(receivedKeyAges).containsExactly("aged");
     } finally {
       vertx.close().await();
     }

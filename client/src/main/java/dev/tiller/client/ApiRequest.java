@@ -14,6 +14,7 @@ public final class ApiRequest<T> {
   private record Options(
       Duration serverTime,
       @Nullable String idempotencyKey,
+      Duration keyAge,
       @Nullable String predecessorKey,
       @Nullable String changedJob,
       @Nullable String namespace) {}
@@ -31,7 +32,7 @@ public final class ApiRequest<T> {
       byte @Nullable [] body,
       Function<HttpReply, T> decoder,
       boolean write) {
-    this(method, target, body, decoder, write, new Options(Duration.ZERO, null, null, null, null));
+    this(method, target, body, decoder, write, new Options(Duration.ZERO, null, Duration.ZERO, null, null, null));
   }
 
   private ApiRequest(
@@ -72,10 +73,19 @@ public final class ApiRequest<T> {
 
   /** Replaces the random key, so that a write whose outcome is unknown can be repeated safely. */
   public ApiRequest<T> withIdempotencyKey(String key) {
+    return withIdempotencyKey(key, Duration.ZERO);
+  }
+
+  /**
+   * For the repeat of a write that was first sent {@code keyAge} ago. If the cluster may have
+   * forgotten the key, it fails with an unknown outcome, and is not applied again.
+   */
+  public ApiRequest<T> withIdempotencyKey(String key, Duration keyAge) {
     return withOptions(
         new Options(
             options.serverTime,
             key,
+            keyAge,
             options.predecessorKey,
             options.changedJob,
             options.namespace));
@@ -90,6 +100,7 @@ public final class ApiRequest<T> {
         new Options(
             options.serverTime,
             options.idempotencyKey,
+ options.keyAge,
             key,
             options.changedJob,
             options.namespace));
@@ -106,6 +117,7 @@ public final class ApiRequest<T> {
             new Options(
                 options.serverTime,
                 options.idempotencyKey,
+ options.keyAge,
                 options.predecessorKey,
                 options.changedJob,
                 namespace));
@@ -148,6 +160,7 @@ public final class ApiRequest<T> {
         new Options(
             time,
             options.idempotencyKey,
+ options.keyAge,
             options.predecessorKey,
             options.changedJob,
             options.namespace));
@@ -158,6 +171,7 @@ public final class ApiRequest<T> {
         new Options(
             options.serverTime,
             options.idempotencyKey,
+ options.keyAge,
             options.predecessorKey,
             name,
             options.namespace));
@@ -178,6 +192,10 @@ public final class ApiRequest<T> {
 
   public @Nullable String getIdempotencyKey() {
     return options.idempotencyKey;
+  }
+
+  Duration getKeyAge() {
+    return options.keyAge;
   }
 
   @Nullable String getPredecessorKey() {

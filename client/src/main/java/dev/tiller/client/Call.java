@@ -198,6 +198,9 @@ final class Call {
 
   /** Returns 0 unless an attempt other than the newest may take effect. */
   long getKeyAgeMillis() {
+    if (request.getKeyAge().isPositive()) {
+      return request.getKeyAge().plusNanos(dispatcher.clock.getAsLong() - startNanos).toMillis();
+    }
     return request.write && (effects.mayTakeEffect() || attempts.inFlight.size() > 1)
         ? TimeUnit.NANOSECONDS.toMillis(dispatcher.clock.getAsLong() - keySentNanos)
         : 0;

@@ -6,20 +6,27 @@ import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The key from which a command derives those of its writes, so that it can be repeated. */
 public final class IdempotencyOption {
+  /** A generated key ends with the Unix time of its first use, in milliseconds. */
+  private static final Pattern GENERATED_KEY = Pattern.compile("[0-9a-f-]{36}@(\\d{1,15})");
+
   @Option(
       names = "--idempotency-key",
       paramLabel = "KEY",
       description = "Repeating a change with the same key has no further effect. Default: random.")
   @Nullable String explicitKey;
 
-  private final Supplier<String> randomKey = Suppliers.memoize(() -> UUID.randomUUID().toString());
+  private final Supplier<String> randomKey = Suppliers.memoize(() -> UUID.randomUUID() + "@" + System.currentTimeMillis());
   private boolean hasPrintedKey;
 
   public boolean isExplicit() {
@@ -35,10 +42,21 @@ public final class IdempotencyOption {
 
   /** Gives a write without a key one that depends on the command's key and the write's target. */
   <T> ApiRequest<T> addKey(ApiRequest<T> request) {
-    return request.isWrite() && request.getIdempotencyKey() == null
-        ? request.withIdempotencyKey(
-            Hashing.sha256().hashString(getKey() + "\n" + request, UTF_8).toString())
-        : request;
+    if (!request.isWrite()) {
+      return request;
+    }
+    String key = request.getIdempotencyKey();
+    return request.withIdempotencyKey(
+        key == null ? Hashing.sha256().hashString(getKey() + "\n" + request, UTF_8).toString() : key,
+        getKeyAge());
+  }
+
+  /** Returns zero unless this command repeats one that generated its key. */
+  private Duration getKeyAge() {
+    Matcher generated = GENERATED_KEY.matcher(Objects.requireNonNullElse(explicitKey, ""));
+    return generated.matches()
+        ? Duration.ofMillis(System.currentTimeMillis() - Long.parseLong(generated.group(1)))
+        : Duration.ZERO;
   }
 
   synchronized void printKeyIfOutcomeUnknown(@Nullable TillerException failure) {

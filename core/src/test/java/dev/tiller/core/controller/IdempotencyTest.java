@@ -13,6 +13,10 @@ import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.Transaction;
 import java.util.List;
+import dev.tiller.core.controller.commands.KeyRetention;
+import dev.tiller.core.model.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyTest {
@@ -107,6 +111,32 @@ class IdempotencyTest {
 
     assertThat(fixture.getState().findIdempotencyRecord(key)).isNotNull();
     assertThat(generationSeconds).isBetween(300, 310);
+  }
+
+  /** N1603: a retry's age was compared with 30 s, although the generation had ended sooner. */
+  @Test
+  void noKeyIsDroppedWithinTheMinimumRetentionThatTheStateGives() {
+    fixture.proposed.commitTransaction(
+        Transaction.newBuilder()
+            .setClusterInfo(
+                fixture.getState().getClusterInfo().toBuilder().setStateBudgetBytes(1 << 20))
+            .build());
+    List<IdempotencyKey> keys = new ArrayList<>();
+    int droppedIndex = 0;
+    for (int millis = 0; millis < 5000; millis++) {
+      keys.add(IdempotencyKey.newBuilder().setHigh(1).setLow(millis).build());
+      fixture.decideCommand(createPut(1).setIdempotencyKey(keys.getLast()));
+      fixture.advanceClock(1);
+      fixture.applyOpenEntry();
+
+      if (fixture.getState().findIdempotencyRecord(keys.get(keys.size() / 2)) == null) {
+        droppedIndex = keys.size() / 2;
+        assertThat(KeyRetention.getMinRetentionMillis(fixture.getState()))
+            .isLessThanOrEqualTo(millis - droppedIndex);
+      }
+    }
+
+    assertThat(droppedIndex).isPositive();
   }
 
   private static Command.Builder createPut(int cpuMillis) {

@@ -50,14 +50,13 @@ public final class KeyRetention {
     this.generationStartNanos = proposed.getNowNanos();
   }
 
-  /**
-   * Returns for how long the previous generation of {@code state} lasted at least, unless it
-   * overflowed.
-   */
+  /** Returns for how long the previous generation of {@code state} lasted at least. */
   public static long getMinRetentionMillis(ClusterState state) {
     IdempotencyGeneration previous = state.getPreviousGeneration();
     if (previous.firstSequence() == 0) {
       return Long.MAX_VALUE;
+    } else if (previous.firstSequence() == state.getClusterInfo().getOverflowedKeysSequence()) {
+      return 0;
     }
     return previous.byteCount() < getLargeGenerationBytes(state)
         ? RETENTION_MILLIS
@@ -115,6 +114,7 @@ public final class KeyRetention {
     ClusterState state = proposed.getState();
     long keyCount = state.getCurrentGeneration().records().size();
     long byteCount = state.getCurrentGeneration().byteCount();
+    Transaction.Builder rotation = Transaction.newBuilder().setRotateIdempotencyRecords(true);
     // A generation that lasted its full time has outlived every record of the one before it.
     if (!hasElapsed(generationStartNanos, RETENTION_MILLIS)) {
       if (byteCount < getLargeGenerationBytes(state) / 2) {
@@ -130,10 +130,15 @@ public final class KeyRetention {
           && byteCount < StateBudget.getMaxGenerationBytes(state)) {
         return false;
       }
+      if (!isLarge && FeatureLevels.hasLevel5(state)) {
+        rotation.setClusterInfo(
+            state.getClusterInfo().toBuilder()
+                .setOverflowedKeysSequence(state.getCurrentGeneration().firstSequence()));
+      }
     }
     generationStartNanos = proposed.getNowNanos();
     unvisited = null;
-    proposed.commitTransaction(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
+    proposed.commitTransaction(rotation.build());
     return true;
   }
 
