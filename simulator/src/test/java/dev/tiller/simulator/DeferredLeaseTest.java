@@ -115,6 +115,24 @@ class DeferredLeaseTest extends DirectedTest {
     awaitRunning("service", 1, 100 * MILLISECOND);
   }
 
+  /** N1652. */
+  @Test
+  void gangStopsNoRunningTaskForAWorkerThatPauses() {
+    startCluster(3, 2);
+    Runnable resume = cluster.machines.getFirst().pauseAgent();
+    JobSpec.Builder spec = Jobs.createBatch("service", 2, 30_000).setGang(true);
+    spec.getTaskBuilder()
+        .getResourcesBuilder()
+        .setCpuMillis(cluster.machines.getFirst().info.getCpuMillis());
+    changeLeader();
+    execute(Jobs.putJob(spec));
+    cluster.runFor(2 * SECOND);
+    resume.run();
+
+    awaitRunning("service", 2, SECOND);
+    assertThat(getRuns("service")).hasSize(2);
+  }
+
   @Test
   void jobThatRunsAtMostOnceLosesNoAttempt() {
     startCluster(3, 1);

@@ -34,6 +34,7 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     convertRestarts();
     convertStops();
     convertLease();
+    convertReplacement();
   }
 
   /** Copies a duration unless it is absent or 0. */
@@ -139,6 +140,22 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
         disconnect.getLine(),
         "a disconnected worker's tasks run for the lease, %s, and are replaced only after it",
         output.get("lease").asString());
+  }
+
+  /** Nomad replaces a lost task unless {@code replace} is false. */
+  private void convertReplacement() {
+    Block disconnect = group.group().getBlock("disconnect");
+    if (!Boolean.FALSE.equals(disconnect.findBoolean("replace"))) {
+      return;
+    } else if (!group.isBatch()) {
+      findings.addUnsupported(
+          disconnect.getLine(), "disconnect.replace = false: Tiller replaces every lost task of a service");
+      return;
+    }
+    output.withObjectProperty("restart").put("at_most_once", true).remove(List.of("attempts", "attempts_per_worker"));
+    findings.addNote(
+        disconnect.getLine(),
+        "disconnect.replace = false became restart.at_most_once, so a task that fails is not repeated either");
   }
 
   private void convertSchedule(Block periodic) {

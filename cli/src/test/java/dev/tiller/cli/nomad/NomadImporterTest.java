@@ -43,6 +43,24 @@ class NomadImporterTest {
             .formatted(body));
   }
 
+  /** X1: an unread false was taken for the default. */
+  @Test
+  void taskThatNomadWouldNotReplaceRunsAtMostOnceOrIsReported() {
+    String source =
+        """
+        job "a" { type = "%s" group "g" { disconnect { replace = false } restart { attempts = 2 }
+          task "t" { driver = "docker" config { image = "x:1" } } } }
+        """;
+
+    assertThat(parseSpecs(convertText(source.formatted("batch"))))
+        .singleElement()
+        .matches(spec -> spec.getRestart().getAtMostOnce());
+    assertThat(listUnsupported(convertText(source.formatted("service"))))
+        .singleElement()
+        .asString()
+        .contains("disconnect.replace");
+  }
+
   private static List<JobDefinition> readJobs(Conversion conversion) {
     return JobFileReader.parseJobs(conversion.yaml().getBytes(UTF_8), "jobs").stream()
         .map(JobFileEntry::definition)

@@ -43,8 +43,8 @@ public final class DeferredLeases {
             && (replaced == null || state.isAwaitingLease(replaced.getTask()))
             && spec.getType() != JobType.SYSTEM
             && !Volumes.hasSlotVolume(spec);
-    // A loss would use up the attempt of a job that runs at most once.
-    if (!isMovable || spec.getRestart().getAtMostOnce()) {
+    // A loss would use up the attempt of a job that runs at most once, or stop a gang's peers.
+    if (!isMovable || spec.getRestart().getAtMostOnce() || spec.getGang()) {
       return 0;
     }
     if (worker.isUnresponsive()) {
