@@ -86,7 +86,8 @@ class UnknownOutcomeTest {
               .createHttpServer()
               .requestHandler(request -> {
                 receivedKeys.addAll(request.headers().getAll("idempotency-key"));
-                receivedKeyAges.add(request.headers().contains("tiller-key-age-ms") ? "aged" : "new");
+                receivedKeyAges.add(
+                    request.headers().contains("tiller-key-age-ms") ? "aged" : "new");
                 request
                     .response()
                     .setStatusCode(500)

@@ -32,7 +32,13 @@ public final class ApiRequest<T> {
       byte @Nullable [] body,
       Function<HttpReply, T> decoder,
       boolean write) {
-    this(method, target, body, decoder, write, new Options(Duration.ZERO, null, Duration.ZERO, null, null, null));
+    this(
+        method,
+        target,
+        body,
+        decoder,
+        write,
+        new Options(Duration.ZERO, null, Duration.ZERO, null, null, null));
   }
 
   private ApiRequest(
@@ -100,7 +106,7 @@ public final class ApiRequest<T> {
         new Options(
             options.serverTime,
             options.idempotencyKey,
- options.keyAge,
+            options.keyAge,
             key,
             options.changedJob,
             options.namespace));
@@ -117,7 +123,7 @@ public final class ApiRequest<T> {
             new Options(
                 options.serverTime,
                 options.idempotencyKey,
- options.keyAge,
+                options.keyAge,
                 options.predecessorKey,
                 options.changedJob,
                 namespace));
@@ -160,7 +166,7 @@ public final class ApiRequest<T> {
         new Options(
             time,
             options.idempotencyKey,
- options.keyAge,
+            options.keyAge,
             options.predecessorKey,
             options.changedJob,
             options.namespace));
@@ -171,7 +177,7 @@ public final class ApiRequest<T> {
         new Options(
             options.serverTime,
             options.idempotencyKey,
- options.keyAge,
+            options.keyAge,
             options.predecessorKey,
             name,
             options.namespace));

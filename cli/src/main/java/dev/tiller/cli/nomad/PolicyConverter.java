@@ -149,10 +149,14 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
       return;
     } else if (!group.isBatch()) {
       findings.addUnsupported(
-          disconnect.getLine(), "disconnect.replace = false: Tiller replaces every lost task of a service");
+          disconnect.getLine(),
+          "disconnect.replace = false: Tiller replaces every lost task of a service");
       return;
     }
-    output.withObjectProperty("restart").put("at_most_once", true).remove(List.of("attempts", "attempts_per_worker"));
+    output
+        .withObjectProperty("restart")
+        .put("at_most_once", true)
+        .remove(List.of("attempts", "attempts_per_worker"));
     findings.addNote(
         disconnect.getLine(),
         "disconnect.replace = false became restart.at_most_once, so a task that fails is not repeated either");

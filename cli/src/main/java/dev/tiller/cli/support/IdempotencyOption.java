@@ -9,9 +9,9 @@ import dev.tiller.client.TillerException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,7 +26,8 @@ public final class IdempotencyOption {
       description = "Repeating a change with the same key has no further effect. Default: random.")
   @Nullable String explicitKey;
 
-  private final Supplier<String> randomKey = Suppliers.memoize(() -> UUID.randomUUID() + "@" + System.currentTimeMillis());
+  private final Supplier<String> randomKey =
+      Suppliers.memoize(() -> UUID.randomUUID() + "@" + System.currentTimeMillis());
   private boolean hasPrintedKey;
 
   public boolean isExplicit() {
@@ -47,7 +48,9 @@ public final class IdempotencyOption {
     }
     String key = request.getIdempotencyKey();
     return request.withIdempotencyKey(
-        key == null ? Hashing.sha256().hashString(getKey() + "\n" + request, UTF_8).toString() : key,
+        key == null
+            ? Hashing.sha256().hashString(getKey() + "\n" + request, UTF_8).toString()
+            : key,
         getKeyAge());
   }
 

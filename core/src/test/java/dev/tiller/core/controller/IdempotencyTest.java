@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.controller.commands.KeyRetention;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -11,9 +12,6 @@ import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.StopJob;
-import dev.tiller.core.model.Transaction;
-import java.util.List;
-import dev.tiller.core.controller.commands.KeyRetention;
 import dev.tiller.core.model.Transaction;
 import java.util.ArrayList;
 import java.util.List;

@@ -346,6 +346,26 @@ class RegistryOutageApiTest {
     assertThat(response.body()).doesNotContain("keep_digests");
   }
 
+  /** N1952. */
+  @ParameterizedTest
+  @CsvSource({"1, 200", "7, 412"})
+  void conditionOfAnOrderedChangeThatKeepsDigestsAppliesToItsJob(int version, int expectedStatus) {
+    String name = "ordered" + version;
+    putJob(name, "1", "a", "Idempotency-Key", name);
+
+    HttpResponse<String> response =
+        api.sendRequest(
+            "PUT",
+            "/v1/jobs/%s?keep_digests=true".formatted(name),
+            defineJob(name, "1", "b"),
+            "Tiller-After",
+            name,
+            "If-Match",
+            "\"%d\"".formatted(version));
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+  }
+
   @Test
   void keptDigestIsThatOfTheClientsPreviousChange() throws IOException {
     putJob("pipelined", "1", "a");

@@ -155,7 +155,7 @@ public final class WriteRequest {
         && (itemNumber == 0 || itemNumber == PREDECESSOR_ITEM_NUMBER)) {
       command.setPredecessorKey(hashKey(predecessorKey, 0));
     }
-    return precondition == null
+    return precondition == null || itemNumber == PREDECESSOR_ITEM_NUMBER
         ? command
         : command.setPrecondition(
             precondition.toBuilder().setJobName(Commands.getJobName(command.build())));
