@@ -18,6 +18,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.TagChange;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Worker;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,6 @@ public final class StateBudget {
         + state.slotGrowthBytes
         + state.contents.getByteCount()
         + state.contents.getChunkCount() * CHUNK_BYTES
-        + (long) state.tokens.size() * TOKEN_BYTES
         + state.secrets.getChargeBytes()
         + state.releases.getChargeBytes()
         + state.chargeBitsPerWorker * state.workers.size() / Byte.SIZE;
@@ -310,15 +310,23 @@ public final class StateBudget {
         active
             ? Math.max(job.slots().findLastKey() + 1L, countSlots(record, spec))
             : job.slots().size();
-    long bytes = isSystemJob ? 0 : slotCount * chargeAdmittedSlot(spec);
-    long bytesPerWorker = isSystemJob ? chargeAdmittedSlot(spec) : 0;
-    JobVersion stable = active ? findRevertVersion(job, spec) : null;
-    if (stable != null && stable.getSpec().getType() == JobType.SYSTEM) {
-      bytesPerWorker = Math.max(bytesPerWorker, chargeAdmittedSlot(stable.getSpec()));
-    } else if (stable != null) {
-      bytes = Math.max(bytes, countRevertSlots(job, stable) * chargeAdmittedSlot(stable.getSpec()));
+    // Any slot may still run an earlier version, or be given one.
+    long slotBytes = SLOT_BYTES;
+    boolean limitsWorkers = false;
+    for (JobVersion version : job.versions()) {
+      slotBytes = Math.max(slotBytes, chargeAdmittedSlot(version.getSpec()));
+      Placement placement = version.getSpec().getPlacement();
+      limitsWorkers |= placement.getConstraintsCount() + placement.getDatacentersCount() > 0;
     }
+    long bytes = isSystemJob ? 0 : slotCount * slotBytes;
+    long bytesPerWorker = isSystemJob ? slotBytes : 0;
+    JobVersion stable = active ? findRevertVersion(job, spec) : null;
     if (stable != null) {
+      if (stable.getSpec().getType() == JobType.SYSTEM) {
+        bytesPerWorker = slotBytes;
+      } else {
+        bytes = Math.max(bytes, countRevertSlots(job, stable) * slotBytes);
+      }
       bytes += chargeRevertVersion(job, stable);
     }
     for (TagChange change : record.getTagChangesList()) {
@@ -326,15 +334,9 @@ public final class StateBudget {
     }
     bytes += 2L * (job.name().length() + Long.BYTES * record.getWaitingLaunchesAtMsCount());
     // While a job is blocked, the leader has a bit for each worker, unless its class is shared.
-    boolean mayHaveOwnClass =
-        active && job.versions().stream().anyMatch(StateBudget::limitsWorkers);
+    long classBits = active && limitsWorkers ? 1 : 0;
     return new NamespaceCharge(
-        JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker * Byte.SIZE + (mayHaveOwnClass ? 1 : 0));
-  }
-
-  private static boolean limitsWorkers(JobVersion version) {
-    Placement placement = version.getSpec().getPlacement();
-    return placement.getConstraintsCount() + placement.getDatacentersCount() > 0;
+        JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker * Byte.SIZE + classBits);
   }
 
   /** An automatic revert cannot be refused, so the job is charged for it while it may happen. */
@@ -421,6 +423,14 @@ public final class StateBudget {
       }
     }
     return byteCount;
+  }
+
+  public static long chargeToken(@Nullable Token token) {
+    return token == null
+        ? 0
+        : TOKEN_BYTES
+            + 2L * token.getSerializedSize()
+            + (long) SpecPart.ELEMENT_BYTES * token.getNamespacesCount();
   }
 
   /** A gateway holds a second copy of the attributes. */

@@ -17,6 +17,8 @@ import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.NamedCount;
+import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.RevokeWorker;
@@ -172,6 +174,48 @@ class StateBudgetTest {
     assertThat(scaleJob("job", 2).getCode()).isEqualTo(Code.APPLIED);
     assertThat(fixture.stopJob("job", false).getCode()).isEqualTo(Code.APPLIED);
     assertThat(fixture.stopJob("job", true).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  /** N1940. Each login copies the namespaces of its rule. */
+  @Test
+  void tokenIsChargedForItsNamespaces() {
+    long chargeBytes = StateBudget.getChargeBytes(fixture.getState());
+    Command.Builder command = Command.newBuilder();
+    command.getPutTokenBuilder().setName("wide").setHash("hash");
+    for (int index = 0; index < 200; index++) {
+      fixture.decideCommand(
+          Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team" + index)));
+      command.getPutTokenBuilder().addNamespaces("team" + index);
+    }
+
+    assertThat(fixture.decideCommand(command).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(StateBudget.getChargeBytes(fixture.getState()) - chargeBytes).isGreaterThan(10_000);
+
+    command.getRevokeTokenBuilder().setName("wide");
+    fixture.decideCommand(command);
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isEqualTo(chargeBytes);
+  }
+
+  /** N1941. */
+  @Test
+  void slotsOfAnEarlierVersionKeepTheirCharge() {
+    JobSpec.Builder spec = createSpec("job", 100, 1);
+    for (int index = 0; index < 16; index++) {
+      NamedCount seat = NamedCounts.createEntry("seat" + index, 1);
+      spec.getTaskBuilder().getResourcesBuilder().addClusterResources(seat);
+      fixture.decideCommand(
+          Command.newBuilder().setSetClusterResource(seat.toBuilder().setCount(100)));
+    }
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    long chargeBytes = StateBudget.getChargeBytes(fixture.getState());
+
+    spec.getUpdateBuilder().setCanary(1);
+    spec.getTaskBuilder().getResourcesBuilder().clearClusterResources();
+    fixture.putJob(spec);
+
+    assertThat(fixture.getTasks("job").getLast().getClusterResourcesCount()).isEqualTo(16);
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isGreaterThanOrEqualTo(chargeBytes);
   }
 
   /** O8. */

@@ -238,6 +238,8 @@ public final class TransactionApplier {
     state.digest +=
         Digests.hashRecord(Digests.TOKEN_SEED, token)
             - Digests.hashRecord(Digests.TOKEN_SEED, state.findStoredToken(hash));
+    state.recordChargeBytes +=
+        StateBudget.chargeToken(token) - StateBudget.chargeToken(state.findStoredToken(hash));
     state.tokens = state.tokens.with(hash, token);
   }
 

@@ -2,6 +2,7 @@ package dev.tiller.core.state.scrub;
 
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Secret;
+import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobLinks;
 import dev.tiller.core.state.JobState;
@@ -49,6 +50,9 @@ final class ClusterIndexes {
     for (WorkerState worker : state.workers.toList()) {
       rebuilt.workerIdsByName = rebuilt.workerIdsByName.with(worker.info().getName(), worker.id());
       rebuilt.recordChargeBytes += StateBudget.chargeWorker(worker.worker());
+    }
+    for (Token token : state.getStoredTokens()) {
+      rebuilt.recordChargeBytes += StateBudget.chargeToken(token);
     }
     for (Secret secret : state.secrets) {
       StateBudget.chargeNamespace(rebuilt, secret.getName(), SecretStore.chargeSecret(secret), 0);
