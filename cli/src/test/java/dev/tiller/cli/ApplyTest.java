@@ -103,8 +103,8 @@ class ApplyTest {
     cli.runSuccessfully("apply", jobs, "--var=version=1", "--idempotency-key=run-1");
     cli.runSuccessfully("apply", jobs, "--var=version=2", "--idempotency-key=run-2");
 
-    assertThat(cli.runCommand("apply", jobs, "--var=version=1", "--idempotency-key=run-1").stdout())
-        .contains("number 1 was superseded by apply 2");
+    assertThat(cli.runSuccessfully("apply", jobs, "--var=version=1", "--idempotency-key=run-1"))
+        .contains("number 1 succeeded, and is followed by apply 2");
     assertRefused(
         "was used for another request",
         "apply",

@@ -2,9 +2,12 @@ package dev.tiller.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.Api;
 import dev.tiller.protocol.transport.FreePorts;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,24 @@ class SelectorCommandsTest {
 
     assertThat(listJobs("team")).containsExactly("router");
     assertThat(listTaskIds("team=fleet")).hasSize(1);
+  }
+
+  /** N1720. The jobs need two parts of a selection. */
+  @Test
+  void repeatWithAKeyHasTheJobsAndTheResultOfTheFirstAttempt() throws Exception {
+    String jobs =
+        IntStream.rangeClosed(0, Api.MAX_BATCH_SIZE)
+            .mapToObj("{name: preview-%d, command: [run], count: 0, labels: {pr: a}}"::formatted)
+            .collect(Collectors.joining("\n---\n"));
+    cli.runSuccessfully("job", "run", "--detach", cli.writeFile("previews.yaml", jobs));
+    Object[] command = {"job", "delete", "-l", "pr=a", "--idempotency-key=cleanup"};
+    String firstResult = cli.runSuccessfully(command);
+    assertThat(listJobs("pr")).isEmpty();
+
+    assertThat(cli.runSuccessfully(command)).isEqualTo(firstResult);
+    runService("default", "later", "pr: a");
+    assertThat(cli.runSuccessfully(command)).isEqualTo(firstResult);
+    assertThat(listJobs("pr")).containsExactly("later");
   }
 
   @Test

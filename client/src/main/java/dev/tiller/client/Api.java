@@ -38,6 +38,7 @@ import dev.tiller.client.model.RevertRequest;
 import dev.tiller.client.model.ScaleRequest;
 import dev.tiller.client.model.SecretInfo;
 import dev.tiller.client.model.SecretRequest;
+import dev.tiller.client.model.Selection;
 import dev.tiller.client.model.SigningKeyRequest;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.client.model.TaskInfo;
@@ -203,6 +204,14 @@ public final class Api {
     return createWrite(
             "POST", "/v1/batch/submit", new BatchSubmitRequest(jobs), BatchResponse.class)
         .withServerTime(BATCH_TIME);
+  }
+
+  /**
+   * Returns the {@code names} of the first request with this idempotency key, so that a repeated
+   * command changes the jobs that its first attempt selected.
+   */
+  public static ApiRequest<Selection> recordSelection(List<String> names) {
+    return createWrite("POST", "/v1/selections", new Selection(names), Selection.class);
   }
 
   /** Stops up to {@link #MAX_BATCH_SIZE} jobs. */

@@ -171,7 +171,8 @@ public final class JobCommands {
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    List<Target> targets = selector.selectTargets(names, _ -> true, client);
+    List<Target> targets =
+        selector.selectTargets(purge ? "delete" : "stop", names, _ -> true, client);
     var summary = new DeploySummary(targets.size());
     List<JobChange> changes =
         changeJobs(
@@ -251,6 +252,7 @@ public final class JobCommands {
     }
     List<Target> targets =
         selector.selectTargets(
+            onlyFailed ? "restart --failed" : "restart",
             name == null ? null : List.of(name),
             onlyFailed ? JobCommands::hasFailedBatchWork : JobCommands::isLongRunning,
             client);

@@ -7,9 +7,14 @@ import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.core.model.Namespaces;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -32,24 +37,55 @@ final class SelectorOption {
       description = "Only jobs whose labels match, such as team=maps,tier!=db.")
   @Nullable String value;
 
-  /** Returns the jobs {@code names}, or the jobs that match the selector and {@code isEligible}. */
+  /**
+   * Returns the jobs {@code names}, or the jobs that matched the selector and {@code isEligible} at
+   * the first attempt of the command {@code action} with its idempotency key.
+   */
   List<Target> selectTargets(
-      @Nullable List<String> names, Predicate<JobSummary> isEligible, ClientOptions client) {
+      String action,
+      @Nullable List<String> names,
+      Predicate<JobSummary> isEligible,
+      ClientOptions client) {
     if ((names == null) == (value == null)) {
       throw new CommandException("give either the names of jobs or --selector");
     }
     if (names != null) {
       return names.stream().map(name -> new Target(null, name)).toList();
     }
-    List<Target> targets =
+    NavigableSet<String> matchedNames =
         client.listAll(Api.listJobs(null, null, null).withSelector(value)).stream()
             .filter(isEligible)
-            .map(job -> new Target(job.namespace(), job.name()))
+            .map(job -> Namespaces.qualifyName(job.namespace(), job.name()))
+            .collect(Collectors.toCollection(TreeSet::new));
+    List<Target> targets =
+        recordSelection(action, matchedNames, client).stream()
+            .map(name -> new Target(Namespaces.getNamespace(name), Namespaces.getLocalName(name)))
             .toList();
     if (targets.isEmpty()) {
       throw new CommandException("--selector=%s matches no job to change".formatted(value));
     }
     Output.printProgress("Selected jobs: " + targets.size());
     return targets;
+  }
+
+  /**
+   * Each part continues after the last name that the servers have recorded, so the parts of several
+   * attempts neither overlap nor leave a gap. No job changes before the last part is recorded.
+   */
+  private List<String> recordSelection(
+      String action, NavigableSet<String> matchedNames, ClientOptions client) {
+    List<String> selectedNames = new ArrayList<>();
+    List<String> part;
+    do {
+      String lastName = selectedNames.isEmpty() ? "" : selectedNames.getLast();
+      List<String> proposedNames =
+          matchedNames.tailSet(lastName, false).stream().limit(Api.MAX_BATCH_SIZE).toList();
+      String namespace = Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
+      String key =
+          client.idempotency.deriveKey(String.join("\n", action, namespace, value, lastName));
+      part = client.execute(Api.recordSelection(proposedNames).withIdempotencyKey(key)).names();
+      selectedNames.addAll(part);
+    } while (part.size() == Api.MAX_BATCH_SIZE);
+    return selectedNames;
   }
 }

@@ -13,7 +13,6 @@ import dev.tiller.client.model.ReleaseStart;
 import dev.tiller.client.model.ReleaseStatus;
 import dev.tiller.client.model.ReleaseSummary;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +93,7 @@ final class ReleaseWatcher {
                           && System.nanoTime() - runningNanos[0] < BLOCKED_TIMEOUT_NANOS));
             });
     if (release.number() != number) {
-      boolean hasSucceeded = Objects.equals(release.succeededNumber(), number);
+      boolean hasSucceeded = release.hasSucceeded(number);
       output.printMessage(
           release,
           "release %s: number %d %s %s, by %s"

@@ -48,10 +48,7 @@ public final class IdempotencyOption {
     }
     String key = request.getIdempotencyKey();
     return request.withIdempotencyKey(
-        key == null
-            ? Hashing.sha256().hashString(getKey() + "\n" + request, UTF_8).toString()
-            : key,
-        getKeyAge());
+        key == null ? deriveKey(request.toString()) : key, getKeyAge());
   }
 
   /** Returns zero unless this command repeats one that generated its key. */
@@ -60,6 +57,11 @@ public final class IdempotencyOption {
     return generated.matches()
         ? Duration.ofMillis(System.currentTimeMillis() - Long.parseLong(generated.group(1)))
         : Duration.ZERO;
+  }
+
+  /** Returns the key of the command's write that {@code target} identifies. */
+  public String deriveKey(String target) {
+    return Hashing.sha256().hashString(getKey() + "\n" + target, UTF_8).toString();
   }
 
   synchronized void printKeyIfOutcomeUnknown(@Nullable TillerException failure) {

@@ -1,6 +1,8 @@
 package dev.tiller.client.model;
 
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxParallelJobs the present limit; the default one grows with each successful update
  * @param undoNumber a revert restores the jobs to what they were before this apply
  * @param succeededNumber the latest apply or revert that has succeeded
+ * @param earlierSucceededNumbers up to 64 that succeeded before that one
  */
 public record ReleaseSummary(
     String name,
@@ -28,7 +31,14 @@ public record ReleaseSummary(
     ReleaseCounts jobs,
     ChangeCounts changes,
     @Nullable Long undoNumber,
-    @Nullable Long succeededNumber) {
+    @Nullable Long succeededNumber,
+    @Nullable List<Long> earlierSucceededNumbers) {
+
+  /** Returns whether the apply or revert {@code earlierNumber} is known to have succeeded. */
+  public boolean hasSucceeded(long earlierNumber) {
+    return Objects.equals(succeededNumber, earlierNumber)
+        || (earlierSucceededNumbers != null && earlierSucceededNumbers.contains(earlierNumber));
+  }
 
   /** Counts of changes. An {@code active} one has been submitted, and has no outcome yet. */
   public record ChangeCounts(int total, int pending, int active, int succeeded, int failed) {}

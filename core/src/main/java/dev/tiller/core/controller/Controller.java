@@ -317,7 +317,11 @@ public final class Controller {
         yield Results.APPLIED;
       }
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
-      case BEGIN_BATCH -> CommandResult.newBuilder().setCode(Code.BATCH_BEGUN).build();
+      case BEGIN_BATCH ->
+          CommandResult.newBuilder()
+              .setCode(Code.BATCH_BEGUN)
+              .setReply(command.getBeginBatch().getReply())
+              .build();
       case READ_BARRIER -> Results.UNCHANGED;
       case RECORD_AUDIT -> MembershipRequests.createAuditResult(proposed, command.getRecordAudit());
       case PUT_NAMESPACE ->

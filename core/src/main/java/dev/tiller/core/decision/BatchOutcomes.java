@@ -5,6 +5,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.ReleaseJob;
 import dev.tiller.core.model.ReleaseWrite;
@@ -51,16 +52,23 @@ public final class BatchOutcomes {
   /** Precedes the deletion of {@code job}. */
   public static void recordOutcome(ProposedState proposed, JobState job) {
     ReleaseJob owned = proposed.getState().getReleases().jobs().findRecord(job.name());
-    if (owned != null
-        && owned.getRunId() == job.record().getRunId()
-        && owned.getCompleted() != isCompleted(job.record())
-        && FeatureLevels.hasLevel5(proposed.getState())) {
+    if (owned == null
+        || !owned.getRunsOnce()
+        || owned.getRunId() != job.record().getRunId()
+        || !FeatureLevels.hasLevel5(proposed.getState())) {
+      return;
+    }
+    ReleaseJob.Builder updated = owned.toBuilder().setCompleted(isCompleted(job.record()));
+    JobVersion version = job.findVersion(owned.getJobVersion());
+    if (owned.getTaskHash() == 0 && version != null) {
+      // The record is of level 4.
+      describeRun(proposed.getState(), version.getSpec(), updated);
+    }
+    if (!updated.build().equals(owned)) {
       proposed.commitTransaction(
           Transaction.newBuilder()
               .addReleaseWrites(
-                  ReleaseWrite.newBuilder()
-                      .setName(owned.getReleaseName())
-                      .addPutJobs(owned.toBuilder().setCompleted(isCompleted(job.record()))))
+                  ReleaseWrite.newBuilder().setName(owned.getReleaseName()).addPutJobs(updated))
               .build());
     }
   }

@@ -181,6 +181,7 @@ public final class StateBudget {
     int textLength =
         record.getResult().getMessage().length() + record.getResult().getJobName().length();
     return IDEMPOTENCY_RECORD_BYTES
+        + record.getResult().getReply().size()
         + (textLength == 0 ? 0 : SpecPart.ELEMENT_BYTES + 2L * textLength);
   }
 

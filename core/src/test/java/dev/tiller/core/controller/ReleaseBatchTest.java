@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Release.Status;
+import dev.tiller.core.model.ReleaseJob;
+import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.releases.ReleaseCheck;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +142,32 @@ class ReleaseBatchTest {
         .singleElement()
         .asString()
         .startsWith("job load depends on job migrate, which is deleted and not known to have");
+  }
+
+  /** N1738. */
+  @Test
+  void revertRestoresABatchJobThatTheApplyTurnedIntoAService() {
+    completeJob(createBatchJob("sync", "v1"));
+    releases.runApply(List.of(createService("sync", "v2")));
+
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+    assertThat(fixture.getJob("sync").getSpec().getType()).isEqualTo(JobType.BATCH);
+    assertThat(fixture.getTasks("sync")).singleElement().matches(task -> task.getJobVersion() > 2);
+  }
+
+  @Test
+  void recordOfLevel4LearnsItsRunWhenTheJobIsDeleted() {
+    completeJob(createBatchJob("migrate", "v1"));
+    ReleaseJob owned = fixture.getState().getReleases().jobs().findRecord("migrate");
+    ReleaseWrite.Builder write =
+        ReleaseWrite.newBuilder()
+            .setName(NAME)
+            .addPutJobs(owned.toBuilder().clearTaskHash().clearWorkHash().clearCount());
+    fixture.proposed.commitTransaction(Transaction.newBuilder().addReleaseWrites(write).build());
+    fixture.stopJob("migrate", /* purge= */ true);
+
+    releases.runApply(List.of(createBatchJob("migrate", "v1")));
+    assertThat(releases.getCommands()).isEmpty();
   }
 
   private void completeJob(JobSpec.Builder spec) {

@@ -233,6 +233,30 @@ class ReleaseProgressTest {
         .isEqualTo("other");
   }
 
+  /** N1910. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertOfAHaltedApplyWithoutChangesKeepsTheApplyBeforeIt(boolean isHaltedByUser) {
+    releases.runApply(createServices(2, "v1"));
+    releases.runApply(createServices(2, "v2"));
+    fixture.decideCommand(
+        Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName("job-000")));
+    releases.startApply(createServices(2, "v2"));
+    fixture.advanceBy(1);
+    if (isHaltedByUser) {
+      releases.decideCommand(
+          ReleaseCommand.newBuilder()
+              .setName(NAME)
+              .setHalt(ReleaseCommand.Empty.getDefaultInstance()));
+    } else {
+      fixture.stopJob("job-000", /* purge= */ false);
+    }
+    assertThat(releases.runUntilSettled()).isEqualTo(Status.HALTED);
+
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+    assertThat(releases.getCommands()).containsEntry("job-001", "v2");
+  }
+
   private boolean isAsSubmitted(String name) {
     ClusterState state = fixture.getState();
     return Releases.isAsSubmitted(state, state.getReleases().jobs().findRecord(name));

@@ -115,7 +115,9 @@ class ApiSecurityTest {
                 || (!method.equals("GET") && !target.endsWith("/plan"));
         boolean administrative =
             target.matches("/v1/(tokens.*|providers|cluster/backup|cluster/ca/workers)")
-                || (write && !target.matches("/v1/(jobs|batch|releases|tasks|secrets|volumes)/.*"));
+                || (write
+                    && !target.matches(
+                        "/v1/((jobs|batch|releases|tasks|secrets|volumes)/.*|selections)"));
         assertThat(getStatus(1, "unknown", method, target)).as(target).isEqualTo(401);
         assertThat(getStatus(1, join, method, target)).as(target).isEqualTo(403);
         assertThat(getStatus(1, read, method, target) == 403)

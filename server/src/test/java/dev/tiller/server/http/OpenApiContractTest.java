@@ -88,6 +88,7 @@ class OpenApiContractTest {
           "schedule": {"cron": "0 1 * * *"}, "parameters": {"optional": ["A"]}}]}
         """,
         200);
+    callOperation("recordSelection", "", "{\"names\": [\"web\"]}", 200);
     callOperation("dispatchJob", "nightly", "{\"parameters\": {\"A\": \"1\"}}", 200);
     callOperation("getJob", "nightly", null, 200);
     for (String id :

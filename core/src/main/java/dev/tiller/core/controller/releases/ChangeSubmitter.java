@@ -4,6 +4,7 @@ import dev.tiller.core.controller.commands.AuditPolicy;
 import dev.tiller.core.decision.BatchOutcomes;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
+import dev.tiller.core.jobs.versions.TypeChanges;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.ChangeInput;
 import dev.tiller.core.model.Command;
@@ -163,8 +164,20 @@ final class ChangeSubmitter {
   private CommandResult putOrRevertJob(
       ReleaseOrBuilder release, ReleaseChange change, PutJob put, @Nullable JobState job) {
     String name = change.getJobName();
+    boolean endsRun =
+        job != null
+            && release.getParameters().getRevert()
+            && TypeChanges.findProblem(job, put.getSpec()) != null;
+    if (endsRun) {
+      // The apply changed the type of a finished job. A refusal of the put undoes this stop.
+      var _ =
+          decideAudited(
+              release, name, Command.newBuilder().setStopJob(StopJob.newBuilder().setName(name)));
+    }
     JobVersion restored =
-        job == null || job.record().getStopped() ? null : job.findVersion(change.getJobVersion());
+        job == null || job.record().getStopped() || endsRun
+            ? null
+            : job.findVersion(change.getJobVersion());
     if (job == null || restored == null || restored.getRevision() != change.getRevision()) {
       CommandResult result = decideAudited(release, name, Command.newBuilder().setPutJob(put));
       if (result.getCode() == Code.APPLIED && release.getParameters().getRevert()) {

@@ -186,6 +186,7 @@ public final class ReleaseCommands {
             .setUndoSetId(old.getUndoSetId())
             .setUndoNumber(old.getUndoNumber())
             .setSucceededNumber(old.getSucceededNumber())
+            .addAllEarlierSucceededNumbers(old.getEarlierSucceededNumbersList())
             // Until a revert has succeeded, its remaining changes lead to the last complete state.
             .setUndoSetClosed(old.getUndoSetClosed() && !parameters.getRevert());
     if (!parameters.getRevert()
@@ -212,7 +213,10 @@ public final class ReleaseCommands {
         && advanceCount <= release.getStartedCount();
   }
 
-  /** Replaces the undo set, unless the release has not succeeded since that began. */
+  /**
+   * Replaces the undo set, unless the release has not succeeded since that began. An apply that
+   * halts does so also if it has changed nothing, so that its revert undoes no earlier apply.
+   */
   static void openUndoSet(Release.Builder release, ReleaseWrite.Builder write) {
     if (release.getUndoSetClosed() || release.getUndoSetId().isEmpty()) {
       write.addDeletedSetIds(release.getUndoSetId());
@@ -273,7 +277,9 @@ public final class ReleaseCommands {
             .setStatus(Release.Status.HALTED)
             .setDetail("halted by token " + proposed.getTokenName())
             .setFinishedAtMs(proposed.getWallMillis());
-    commitWrite(ReleaseWrite.newBuilder().setRelease(halted).setStatusChanged(true));
+    ReleaseWrite.Builder write = ReleaseWrite.newBuilder();
+    openUndoSet(halted, write);
+    commitWrite(write.setRelease(halted).setStatusChanged(true));
     return Results.APPLIED;
   }
 

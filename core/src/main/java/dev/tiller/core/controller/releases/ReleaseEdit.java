@@ -12,15 +12,21 @@ import dev.tiller.core.model.ReleaseJob;
 import dev.tiller.core.model.ReleaseOrBuilder;
 import dev.tiller.core.model.ReleaseWrite;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what one step changes in the records of a release, for one transaction. */
 final class ReleaseEdit {
   private static final int MAX_DETAIL_LENGTH = 1000;
+
+  /** One apply every 5 s, for the lifetime of an idempotency key. */
+  private static final int MAX_EARLIER_NUMBER_COUNT = 64;
 
   private final ProposedState proposed;
   private final Release original;
@@ -77,6 +83,7 @@ final class ReleaseEdit {
       if (!isHalted()) {
         setDetail("job %s: %s".formatted(change.getJobName(), detail));
         setStatus(Release.Status.HALTED);
+        ReleaseCommands.openUndoSet(release, write);
       }
     }
     return updated;
@@ -102,7 +109,21 @@ final class ReleaseEdit {
       release.setFinishedAtMs(proposed.getWallMillis());
     }
     if (status == Release.Status.SUCCEEDED) {
+      retainSucceededNumber();
       release.setUndoSetClosed(true).setSucceededNumber(release.getNumber());
+    }
+  }
+
+  /** The repeat of a command reports the outcome of its own number. */
+  private void retainSucceededNumber() {
+    if (release.getSucceededNumber() != 0 && FeatureLevels.hasLevel5(proposed.getState())) {
+      List<Long> numbers = new ArrayList<>(release.getEarlierSucceededNumbersList());
+      numbers.add(release.getSucceededNumber());
+      release
+          .clearEarlierSucceededNumbers()
+          .addAllEarlierSucceededNumbers(
+              numbers.subList(
+                  Math.max(0, numbers.size() - MAX_EARLIER_NUMBER_COUNT), numbers.size()));
     }
   }
 

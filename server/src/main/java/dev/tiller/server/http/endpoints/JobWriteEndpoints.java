@@ -11,6 +11,7 @@ import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.RevertRequest;
 import dev.tiller.client.model.ScaleRequest;
+import dev.tiller.client.model.Selection;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.PromoteJob;
@@ -128,7 +129,15 @@ public final class JobWriteEndpoints {
                 "stopJobs",
                 "Stop several jobs, with a result for each")
             .withBody(BatchDeleteRequest.class)
-            .buildJson(BatchResponse.class, JobWriteEndpoints::stopJobs));
+            .buildJson(BatchResponse.class, JobWriteEndpoints::stopJobs),
+        Route.defineRoute(
+                "POST",
+                "/v1/selections",
+                DEPLOY,
+                "recordSelection",
+                "Get the names of the first request with this Idempotency-Key")
+            .withBody(Selection.class)
+            .buildJson(Selection.class, Selections::recordSelection));
   }
 
   private CompletableFuture<JobChange> putJob(Exchange exchange) {

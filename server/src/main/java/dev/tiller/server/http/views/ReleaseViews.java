@@ -60,7 +60,10 @@ public final class ReleaseViews {
             release.getSucceededCount(),
             release.getFailedCount()),
         zeroToNull(release.getUndoNumber()),
-        zeroToNull(release.getSucceededNumber()));
+        zeroToNull(release.getSucceededNumber()),
+        release.getEarlierSucceededNumbersCount() == 0
+            ? null
+            : release.getEarlierSucceededNumbersList());
   }
 
   /** The detail may name a job of any of the release's namespaces. */
