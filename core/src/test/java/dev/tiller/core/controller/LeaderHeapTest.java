@@ -83,10 +83,13 @@ class LeaderHeapTest {
   private static long measureLeaderBytes(Fleet fleet) throws IOException {
     long usedBytes = measureUsedBytes();
     ClusterState copy = copyState(fleet.fixture.getState());
-    long stateBytes = measureUsedBytes() - usedBytes;
-    Reference.reachabilityFence(copy);
-    Reference.reachabilityFence(fleet);
-    return usedBytes - stateBytes;
+    try {
+      long stateBytes = measureUsedBytes() - usedBytes;
+      return usedBytes - stateBytes;
+    } finally {
+      Reference.reachabilityFence(copy);
+      Reference.reachabilityFence(fleet);
+    }
   }
 
   private static ClusterState copyState(ClusterState state) throws IOException {
