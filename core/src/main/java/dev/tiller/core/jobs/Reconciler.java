@@ -105,6 +105,9 @@ public final class Reconciler {
   /** Takes one pass over the job, and queues it again if that was not enough. */
   public void reconcileJob(String name) {
     JobState job = proposed.getState().findJob(name);
+    if (job == null || job.record().getFinishedAtMs() == 0) {
+      proposed.runShared(() -> finishedJobs.removeJob(name));
+    }
     if (job == null) {
       forgetJob(name);
     } else if (!job.record().getQuarantineReason().isEmpty()) {

@@ -13,6 +13,8 @@ import dev.tiller.client.model.TaskState;
 import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
+import dev.tiller.core.model.AuditChunk;
+import dev.tiller.core.model.AuditWrite;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.LostTask;
@@ -22,6 +24,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.state.AuditLog;
 import dev.tiller.server.node.ServerNode;
 import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
@@ -210,6 +213,27 @@ class StateViewsApiTest {
 
     assertThat(readJson("/v1/audit?job=db").findValuesAsString("action"))
         .containsExactly("put_job");
+  }
+
+  /** A partitioned round seals a chunk after its last record, and so leaves no open one. */
+  @Test
+  void auditPagesContinueWithoutOpenRecords() {
+    putJob("sealed-1", "\"count\": 0");
+    putJob("sealed-2", "\"count\": 0");
+    AuditLog log = getNode().getLocalState().getAuditLog();
+    AuditChunk.Builder chunk =
+        AuditChunk.newBuilder()
+            .setFirstNumber(log.getFirstOpenNumber())
+            .setRecordCount((int) log.openRecords().size())
+            .setLastRecordedAtMs(log.openRecords().last().getRecordedAtMs())
+            .setData(AuditLog.compressRecords(log.openRecords()));
+    commitTransaction(
+        Transaction.newBuilder().setAudit(AuditWrite.newBuilder().setSealedChunk(chunk)));
+
+    String pageToken = readJson("/v1/audit?limit=1").required("next_page_token").asString();
+
+    assertThat(readJson("/v1/audit?limit=1&page_token=" + pageToken).findValuesAsString("subject"))
+        .containsExactly("sealed-1");
   }
 
   @Test

@@ -91,7 +91,7 @@ public final class AuditEndpoints {
         }
       }
       long oldestNumber = log.chunks().size() == 0 ? 0 : log.chunks().first().getFirstNumber();
-      boolean complete = visitedNumber <= oldestNumber || log.openRecords().size() == 0;
+      boolean complete = visitedNumber <= oldestNumber;
       return new AuditPage(entries, complete ? null : Long.toString(visitedNumber));
     }
 
