@@ -268,6 +268,10 @@ final class Clients {
     return hasLostWrites;
   }
 
+  boolean hasRetryOlderThan(long nanos) {
+    return shippedClients.stream().anyMatch(client -> client.hasActiveCallOlderThan(nanos));
+  }
+
   int getRetryingCount() {
     return shippedClients.stream().mapToInt(ShippedClient::getActiveCallCount).sum();
   }

@@ -4,6 +4,7 @@ import static dev.tiller.simulator.EventQueue.MICROSECOND;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Device;
 import dev.tiller.core.model.Leases;
@@ -47,6 +48,13 @@ final class Cluster {
       int minFetchLagEntryCount) {
     /** Other seeds keep the workloads that tests rely on. */
     static final long FIRST_DEVICE_SEED = 1_000_000;
+
+    static final long FIRST_SMALL_BOUNDS_SEED = 2_000_000;
+
+    /** Whether the bounds of the history are small, and a {@link HistoryLoad} passes them. */
+    boolean hasSmallBounds() {
+      return seed >= FIRST_SMALL_BOUNDS_SEED && seed < FIRST_SMALL_BOUNDS_SEED + 1_000_000;
+    }
 
     /** Whether jobs also ask for the cluster's seats. */
     boolean hasSeats() {
@@ -100,6 +108,7 @@ final class Cluster {
   // These take effect when a server starts.
   int maxLeaseMillis = Leases.DEFAULT_MAX_LEASE_MILLIS;
   int maxWorkerConnectionCount = Integer.MAX_VALUE;
+  HistoryBounds bounds = HistoryBounds.DEFAULT;
   long syncNanos;
   int segmentBytes = 64 << 10;
   CompactionPolicy compaction = CompactionPolicy.DEFAULT;

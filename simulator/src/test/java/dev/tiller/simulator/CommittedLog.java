@@ -4,11 +4,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
 import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.state.scrub.MergeComparison;
+import dev.tiller.core.state.scrub.MutationCheck;
+import dev.tiller.core.state.scrub.ReplayComparison;
 import dev.tiller.server.log.driver.CommittedEntry;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -21,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The committed records, and the reference state that an undamaged replica computes from them. */
 final class CommittedLog {
@@ -38,6 +42,8 @@ final class CommittedLog {
   private final List<Observer> observers = new ArrayList<>();
   private final Long2LongMap digestsBySequence = new Long2LongOpenHashMap();
   private final MergeComparison merges = new MergeComparison();
+  private final ReplayComparison replays = new ReplayComparison();
+  private final MutationCheck mutations = new MutationCheck();
   private final List<String> rejectionReasons = new ArrayList<>();
   private ClusterState state = ClusterState.EMPTY;
   private long lastTerm;
@@ -186,19 +192,21 @@ final class CommittedLog {
     events.recordHistory(Arrays.hashCode(bytes));
     switch (outcome) {
       case EntryApplier.Applied(ClusterState after, Entry entry) -> {
-        String difference = merges.addEntry(before, entry, after);
-        if (difference != null) {
-          throw new Violation("P4: a merged run differs from serial apply: %s", difference);
-        }
+        requireNone(
+            "a merged run differs from serial apply", merges.addEntry(before, entry, after));
+        requireNone(
+            "a replay differs from the first apply", replays.addEntry(before, entry, after));
+        requireNone("the reference state has changed", mutations.addState(after));
+        Entry decisions = removeCopiedKeys(entry, before);
         digestsBySequence.put(after.getSequence(), after.getDigest());
-        steps.put(index, new Step(entry, before, after));
+        steps.put(index, new Step(decisions, before, after));
         lastTaskId = Math.max(lastTaskId, after.getLastTaskId());
         for (Transaction transaction : entry.getTransactionsList()) {
           events.traceLine(() ->
               "index %d sequence %d: %s"
                   .formatted(index, entry.getSequence(), formatMessage(transaction)));
         }
-        observers.forEach(observer -> observer.onApplied(entry, before, after));
+        observers.forEach(observer -> observer.onApplied(decisions, before, after));
       }
       case EntryApplier.Rejected rejected -> {
         events.traceLine(() -> "index %d is rejected: %s".formatted(index, rejected.reason()));
@@ -208,6 +216,29 @@ final class CommittedLog {
           events.traceLine(
               () -> "index %d sequence %d is skipped".formatted(index, skipped.sequence()));
     }
+  }
+
+  /** Fails with {@code difference}, unless that is null. */
+  static void requireNone(String description, String difference) {
+    if (difference != null) {
+      throw new Violation("P4: %s: %s", description, difference);
+    }
+  }
+
+  /** The copy of a protected key is no decision, which would have another {@code keep_until_ms}. */
+  private static Entry removeCopiedKeys(Entry entry, ClusterState before) {
+    Predicate<IdempotencyRecord> isCopy =
+        record ->
+            record.getKeepUntilMs() != 0
+                && record.equals(before.findIdempotencyRecord(record.getKey()));
+    Entry.Builder decisions = entry.toBuilder().clearTransactions();
+    for (Transaction transaction : entry.getTransactionsList()) {
+      List<IdempotencyRecord> keys = transaction.getIdempotencyRecordsList();
+      if (keys.isEmpty() || !keys.stream().allMatch(isCopy)) {
+        decisions.addTransactions(transaction);
+      }
+    }
+    return decisions.build();
   }
 
   static String formatMessage(MessageOrBuilder message) {

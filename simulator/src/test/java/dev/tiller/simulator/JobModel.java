@@ -40,7 +40,6 @@ import java.util.stream.Stream;
  */
 final class JobModel {
   private static final int RETAINED_VERSION_COUNT = 6;
-  private static final long FINISHED_RETENTION_MILLIS = 24 * 3_600_000;
 
   private static final class ExpectedJob {
     final Map<Long, JobSpec> specsByVersion = new HashMap<>();
@@ -126,6 +125,9 @@ final class JobModel {
       stopped = isStopped;
     }
   }
+
+  /** A finished job must be kept this long. It is 0 if their number can exceed its bound. */
+  long finishedRetentionMillis = 24 * 3_600_000;
 
   private final Clients clients;
   private final Map<String, ExpectedJob> jobs = new HashMap<>();
@@ -251,7 +253,7 @@ final class JobModel {
       damagedNames.add(write.getName());
       jobs.remove(write.getName());
     } else if (job != null && write.getDeleteJob() && oldRecord.getFinishedAtMs() != 0) {
-      if (nowMillis - oldRecord.getFinishedAtMs() < FINISHED_RETENTION_MILLIS) {
+      if (nowMillis - oldRecord.getFinishedAtMs() < finishedRetentionMillis) {
         throw new Violation(
             "job=%s with finishedAtMs=%d is collected at nowMillis=%d",
             write.getName(), oldRecord.getFinishedAtMs(), nowMillis);

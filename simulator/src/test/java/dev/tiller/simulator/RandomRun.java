@@ -44,6 +44,10 @@ final class RandomRun {
                 seed % 2 == 0 ? ServerEnvironment.MIN_FETCH_LAG_ENTRY_COUNT : 20));
     cluster.events.enableTrace(traceSink);
     drawLogSettings(cluster);
+    if (cluster.options.hasSmallBounds()) {
+      cluster.bounds = HistoryLoad.drawBounds(cluster.events);
+      cluster.jobs.finishedRetentionMillis = 0;
+    }
     var diskFaults = new DiskFaults(cluster);
     // These images still hold their bootstrap tokens.
     cluster.servers.forEach(diskFaults::takeImage);
@@ -57,6 +61,9 @@ final class RandomRun {
             keepsQuorum ? List.of(seed % 4 < 2 ? 10_000 : 5_000) : List.of(5_000, 5_000, 7_500),
             /* hasGangs= */ seed >= FIRST_GANG_SEED && seed % 2 == 0)
         .scheduleRequests(durationNanos);
+    if (cluster.options.hasSmallBounds()) {
+      new HistoryLoad(cluster).scheduleCommands(durationNanos);
+    }
     RandomFaults faults =
         keepsQuorum
             ? createMinorityFaults(cluster, diskFaults)

@@ -2,6 +2,8 @@ package dev.tiller.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -59,6 +61,38 @@ class RandomSeedsTest {
             .toList();
 
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void fixedSeedsWithSmallBoundsKeepEveryGuarantee() {
+    assertThat(
+            LongStream.range(0, 30)
+                .parallel()
+                .mapToObj(index -> findFailure(Cluster.Options.FIRST_SMALL_BOUNDS_SEED + index))
+                .filter(Objects::nonNull))
+        .isEmpty();
+  }
+
+  @Test
+  void seedsWithSmallBoundsPassEachOfThem() {
+    List<String> fields =
+        List.of(
+            "rewritten_chunk",
+            "drop_oldest_chunk",
+            "rotate_idempotency_records",
+            "delete_job",
+            "incidents {");
+    Multiset<String> counts = HashMultiset.create();
+    for (int index = 0; index < 4; index++) {
+      RandomRun.runSeed(
+          Cluster.Options.FIRST_SMALL_BOUNDS_SEED + index,
+          line -> fields.stream().filter(line::contains).forEach(counts::add));
+    }
+
+    assertThat(counts).containsAll(fields);
+    assertThat(counts.count("rewritten_chunk")).isGreaterThan(400);
+    assertThat(counts.count("rotate_idempotency_records")).isGreaterThan(8);
+    assertThat(counts.count("incidents {")).isGreaterThan(4 * 1000);
   }
 
   /** N565: in this seed, a late canary made a rollout's status alternate without end. */

@@ -63,7 +63,7 @@ final class RandomWorkload {
     if (random.nextBoolean()) {
       cluster.clients.getShippedClient().submitOrdered(name, drawCommand(name));
     } else {
-      Clients.Write predecessor = random.nextBoolean() ? lastWrites.get(name) : null;
+      Clients.Write predecessor = random.nextBoolean() ? findPredecessor(name) : null;
       Clients.Write write = cluster.clients.submitAfter(predecessor, drawCommand(name));
       lastWrites.put(name, write);
       scheduleCopies(write);
@@ -74,6 +74,19 @@ final class RandomWorkload {
           cluster.clients.createWrite(Jobs.rebalanceJob(name)),
           events.drawElement(cluster.servers));
     }
+  }
+
+  /** A predecessor whose key has expired has an unknown outcome, so no such write is named. */
+  private Clients.Write findPredecessor(String name) {
+    Clients.Write last = lastWrites.get(name);
+    boolean mayExpire =
+        last != null
+            && cluster.options.hasSmallBounds()
+            && !cluster
+                .getState()
+                .getCurrentGeneration()
+                .containsKey(last.command.getIdempotencyKey());
+    return mayExpire ? null : last;
   }
 
   /** Another program may repeat a write to any server, sooner than the shipped client would. */

@@ -137,6 +137,22 @@ class ReplayDisagreementTest extends DirectedTest {
   }
 
   @Test
+  void soleVoterThatCannotApplyAConfirmedEntryKeepsItInItsLog() {
+    writeConfirmedEntries(1);
+    Server server = cluster.getServer(1);
+    restartWith(Disagreement.EXCEPTION, cluster.servers);
+    cluster.runFor(3 * SECOND);
+
+    server.getLog().requestSnapshot();
+    cluster.runFor(3 * SECOND);
+
+    server.crashProcess(true);
+    server.entryChange = null;
+    server.start();
+    assertNothingIsLost();
+  }
+
+  @Test
   void forcedRecoveryGivesUpAConfirmedEntryInAnEpoch() {
     writeConfirmedEntries(3);
     restartWith(Disagreement.EXCEPTION, cluster.servers);

@@ -5,6 +5,7 @@ import static dev.tiller.simulator.EventQueue.SECOND;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.state.scrub.MutationCheck;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
 import dev.tiller.raft.model.Peer;
@@ -35,6 +36,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   private final Server server;
   private final ServerNode node;
   private final ServerProcess process;
+  private final MutationCheck mutations = new MutationCheck();
   private long leadingTerm;
   private List<Member> members = List.of();
 
@@ -200,6 +202,9 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     if (!passed.isEmpty()) {
       node.onCommitted(passed);
     }
+    CommittedLog.requireNone(
+        "a state that %s has published has changed".formatted(server),
+        mutations.addState(node.getLocalState()));
   }
 
   private CommittedEntry changeEntry(CommittedEntry committed) {

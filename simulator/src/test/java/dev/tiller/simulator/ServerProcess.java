@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
 import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.model.Peer;
@@ -243,6 +244,11 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   @Override
   public int getMinFetchLagEntryCount() {
     return cluster.options.minFetchLagEntryCount();
+  }
+
+  @Override
+  public HistoryBounds getHistoryBounds() {
+    return cluster.bounds;
   }
 
   /** Simulated entries are small, so half of the servers apply in partitions whatever the size. */

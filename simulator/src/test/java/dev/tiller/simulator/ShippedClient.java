@@ -78,6 +78,11 @@ final class ShippedClient {
     return dispatcher.getActiveCallCount();
   }
 
+  boolean hasActiveCallOlderThan(long nanos) {
+    return submissions.stream()
+        .anyMatch(call -> call.endNanos < 0 && events.getNowNanos() - call.startNanos > nanos);
+  }
+
   ClientStatistics getStatistics() {
     return dispatcher.getStatistics();
   }

@@ -41,6 +41,7 @@ public sealed class ProposedState permits ProposedFork {
   private final List<Runnable> undoActions = new ArrayList<>();
   private final IntSet leaseCheckWorkerIds = new IntOpenHashSet();
   private ClusterState state;
+  private HistoryBounds bounds = HistoryBounds.DEFAULT;
   private boolean defersHashes;
   private PendingHashes hashes = new PendingHashes();
   private SealedEntry.DigestOffset digestOffset = new SealedEntry.DigestOffset();
@@ -74,6 +75,14 @@ public sealed class ProposedState permits ProposedFork {
    */
   public void deferHashes() {
     defersHashes = true;
+  }
+
+  public HistoryBounds getBounds() {
+    return bounds;
+  }
+
+  public void setBounds(HistoryBounds newBounds) {
+    bounds = newBounds;
   }
 
   public ClusterState getState() {
@@ -324,6 +333,7 @@ public sealed class ProposedState permits ProposedFork {
   /** Takes the sequence and the time of {@code parent}, and restarts the counters at 0. */
   final void inheritContext(ProposedState parent) {
     sequence = parent.sequence;
+    bounds = parent.bounds;
     staleRenewalSequence = parent.staleRenewalSequence;
     heardDatacenters = parent.heardDatacenters;
     nowNanos = parent.nowNanos;

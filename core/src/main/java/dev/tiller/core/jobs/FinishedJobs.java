@@ -3,6 +3,7 @@ package dev.tiller.core.jobs;
 import dev.tiller.core.controller.queue.JobQueue;
 import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.decision.BatchOutcomes;
+import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Deletes the oldest finished jobs. A job goes whole, so no slot forgets that it completed. */
 public final class FinishedJobs {
-  public static final long RETENTION_MILLIS = 24 * 3_600_000L;
-  static final int MAX_JOB_COUNT = 30_000;
+  public static final long RETENTION_MILLIS = HistoryBounds.DEFAULT.finishedJobMillis();
 
   /** A job that another still needs is kept, and checked again after this time. */
   private static final long RECHECK_MILLIS = 60_000;
@@ -46,7 +46,9 @@ public final class FinishedJobs {
   }
 
   void removeJob(String name) {
-    replaceEntry(name, null);
+    if (byName.containsKey(name)) {
+      replaceEntry(name, null);
+    }
   }
 
   private void replaceEntry(String name, @Nullable Finished entry) {
@@ -78,14 +80,17 @@ public final class FinishedJobs {
 
   /** Deletes or keeps the oldest job if it is due, and returns whether it was. */
   public boolean collectJob() {
+    HistoryBounds bounds = proposed.getBounds();
+    boolean isWithinCount = byAge.size() <= bounds.finishedJobCount();
     if (byAge.isEmpty()
-        || (byAge.size() <= MAX_JOB_COUNT
-            && proposed.getWallMillis() - byAge.first().finishedAtMillis() < RETENTION_MILLIS)) {
+        || (isWithinCount
+            && proposed.getWallMillis() - byAge.first().finishedAtMillis()
+                < bounds.finishedJobMillis())) {
       return false;
     }
     // Beyond the limit, the namespace that has the most loses its oldest.
     String name =
-        (byAge.size() <= MAX_JOB_COUNT
+        (isWithinCount
                 ? byAge
                 : Collections.max(byNamespace.values(), Comparator.comparingInt(TreeSet::size)))
             .first()

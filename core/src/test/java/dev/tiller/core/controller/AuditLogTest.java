@@ -75,6 +75,7 @@ class AuditLogTest {
 
   @Test
   void fullLogOfSeveralNamespacesKeepsItsDigest() {
+    fixture.checksHistory = true;
     fixture.controller.recordStateBudget(16 * 120_000);
     recordMixedChanges(60);
 

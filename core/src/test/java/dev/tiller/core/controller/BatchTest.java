@@ -112,6 +112,24 @@ class BatchTest {
   }
 
   @Test
+  void jobsThatRunAgainDoNotCountAsFinished() {
+    fixture.bounds = ControllerFixture.SMALL_BOUNDS;
+    fixture.changeLeader();
+    fixture.putJob(createSpec("stopped", 0, 1));
+    fixture.stopJob("stopped", false);
+
+    for (int index = 0; index < 10; index++) {
+      fixture.advanceBy(1);
+      fixture.putJob(createSpec("job-" + index, 0, 1));
+      fixture.stopJob("job-" + index, false);
+      fixture.putJob(createSpec("job-" + index, 0, 1));
+    }
+    fixture.advanceBy(1000);
+
+    assertThat(fixture.getJob("stopped")).isNotNull();
+  }
+
+  @Test
   void lateCompletionOfAnEarlierRunKeepsThatOfTheCurrentOne() {
     fixture.putJob(createBatchSpec("job"));
     Task earlier = fixture.getTasks("job").getFirst();

@@ -7,6 +7,7 @@ import dev.tiller.core.controller.partition.SubmittedCommand;
 import dev.tiller.core.controller.queue.StepKind;
 import dev.tiller.core.controller.queue.StepListener;
 import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
@@ -40,6 +41,8 @@ import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.scrub.ApplyComparison;
 import dev.tiller.core.state.scrub.MergeComparison;
+import dev.tiller.core.state.scrub.MutationCheck;
+import dev.tiller.core.state.scrub.ReplayComparison;
 import dev.tiller.core.state.scrub.Scrubber;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +67,16 @@ public final class ControllerFixture {
   /** Whether the next term partitions every round. The build runs the tests with both values. */
   boolean isPartitioned = Boolean.getBoolean("tiller.test.partitionedRounds");
 
+  static final HistoryBounds SMALL_BOUNDS = new HistoryBounds(3, 60_000, 60_000, Long.MAX_VALUE, 0);
+
+  /**
+   * Whether to check that no state changes, and that replays from snapshots reach the same ones.
+   */
+  boolean checksHistory;
+
+  /** For the next term. */
+  HistoryBounds bounds = HistoryBounds.DEFAULT;
+
   ListMapper mapper = ListMapper.SEQUENTIAL;
 
   /** How long each step seems to take. It moves no other clock. */
@@ -79,6 +92,8 @@ public final class ControllerFixture {
   ProposedState proposed;
   private ClusterState applied;
   private final MergeComparison merges = new MergeComparison();
+  private final ReplayComparison replays = new ReplayComparison();
+  private final MutationCheck mutations = new MutationCheck();
   private long term;
   private final int featureLevel;
   private long wallOffsetMillis;
@@ -128,6 +143,7 @@ public final class ControllerFixture {
 
   void startTerm() {
     proposed = new ProposedState(applied, 1, ++term);
+    proposed.setBounds(bounds);
     proposed.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
     InlinePlanners pool =
         new InlinePlanners(proposed, new Random(term)) {
@@ -302,6 +318,10 @@ public final class ControllerFixture {
     var parsedEntries = List.of(((EntryApplier.Applied) outcome).entry());
     assertThat(ApplyComparison.findDifference(applied, parsedEntries)).isNull();
     assertThat(merges.addEntry(applied, parsedEntries.getFirst(), outcome.state())).isNull();
+    if (checksHistory) {
+      assertThat(replays.addEntry(applied, parsedEntries.getFirst(), outcome.state())).isNull();
+      assertThat(mutations.addState(outcome.state())).isNull();
+    }
     long lastTaskId = applied.getLastTaskId();
     createdTaskCount +=
         parsedEntries.getFirst().getTransactionsList().stream()

@@ -536,6 +536,8 @@ class PartitionedRoundsTest {
   /** Returns the digest after each group of changes. They fill the cluster, and preempt. */
   private static List<Long> runRandomChanges(Fleet fleet, long seed) {
     var random = new Random(seed);
+    fleet.fixture.checksHistory = true;
+    fleet.fixture.proposed.setBounds(ControllerFixture.SMALL_BOUNDS);
     fleet.addWorkers(60, 1000, "dc1");
     List<Long> digests = new ArrayList<>();
     for (int group = 0; group < 40; group++) {

@@ -24,6 +24,7 @@ class RandomRebalanceTest {
   @MethodSource("listSeeds")
   void rebalanceKeepsTheCountHealthyAndEndsBalanced(int seed) {
     var random = new SplittableRandom(seed);
+    job.fixture.checksHistory = true;
     int oldWorkerCount = random.nextInt(1, 3);
     int tasksPerWorker = random.nextInt(2, 6);
     int count = oldWorkerCount * tasksPerWorker;

@@ -69,6 +69,7 @@ class RandomRolloutTest {
   @MethodSource("listSeeds")
   void everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(int seed) {
     random = new SplittableRandom(seed);
+    fixture.checksHistory = true;
     spec.setType(seed % 2 == 0 ? JobType.SYSTEM : JobType.SERVICE);
     for (int id = 0; id < WORKER_COUNT; id++) {
       fixture.registerWorker("w" + id, 1_000, 1);

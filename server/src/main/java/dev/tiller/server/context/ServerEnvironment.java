@@ -2,6 +2,7 @@ package dev.tiller.server.context;
 
 import dev.tiller.core.controller.partition.PartitionedRounds;
 import dev.tiller.core.controller.queue.StepKind;
+import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.core.state.apply.ParallelApplier;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.protocol.transport.LinkStatistics;
@@ -106,6 +107,10 @@ public interface ServerEnvironment {
 
   /** Returns this server's {@code max_lease}. */
   int getMaxLeaseMillis();
+
+  default HistoryBounds getHistoryBounds() {
+    return HistoryBounds.DEFAULT;
+  }
 
   /** Returns this server's {@code site}, or "" if it has none. */
   default String getSite() {

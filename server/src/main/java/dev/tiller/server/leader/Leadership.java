@@ -101,6 +101,7 @@ public final class Leadership {
     this.peers = peers;
     this.proposed = new ProposedState(applied, context.serverId(), term);
     proposed.deferHashes();
+    proposed.setBounds(context.environment().getHistoryBounds());
     this.encoder =
         new EntryEncoder(
             context.environment().getExecutor(Component.ENCODER),

@@ -87,7 +87,10 @@ final class PeerProtocol {
     this.forwarder = forwarder;
     this.barriers = barriers;
     this.gateway = gateway;
-    this.stateBudgetBytes = StateBudget.computeBudgetBytes(context.environment().getHeapBytes());
+    this.stateBudgetBytes =
+        Math.min(
+            context.environment().getHistoryBounds().maxStateBudgetBytes(),
+            StateBudget.computeBudgetBytes(context.environment().getHeapBytes()));
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
     this.voter = new PromiseVoter(context);

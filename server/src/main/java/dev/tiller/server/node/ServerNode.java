@@ -77,7 +77,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private static final long MAX_STATE_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final NodeContext context;
-  private final ChangeLog changeLog = new ChangeLog();
+  private final ChangeLog changeLog;
   private final StartLatencies startLatencies;
   private final PeerMonitor health;
   private final PeerTable peers;
@@ -129,6 +129,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
             environment.getExecutor(Component.GATEWAY),
             environment.getGatewayShardExecutors(),
             new Host());
+    changeLog = new ChangeLog(environment.getHistoryBounds().eventBytes());
     startLatencies = new StartLatencies(environment.readWallMillis());
     revocations = new RevocationGuard(environment);
     revocationRelay = new RevocationRelay(context);

@@ -15,8 +15,6 @@ import java.util.function.Predicate;
  * entry under the same sequence, so a reader can resume on any of them. Thread-safe.
  */
 public final class ChangeLog {
-  static final long MAX_BYTES = 16 << 20;
-
   /**
    * Entries in order.
    *
@@ -27,7 +25,8 @@ public final class ChangeLog {
 
   private record Item(EncodedEntry entry, List<String> namespaces) {}
 
-  private final NamespaceHistories histories = new NamespaceHistories();
+  private final long maxBytes;
+  private final NamespaceHistories histories;
   // Parsed entries would multiply what each young collection has to copy.
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private final RemovedWorkers removedWorkers = new RemovedWorkers();
@@ -36,6 +35,12 @@ public final class ChangeLog {
   private long byteCount;
   private long droppedSequence;
   private long lastSequence;
+
+  /** The namespaces divide a further quarter of {@code maxBytes} for their older entries. */
+  public ChangeLog(long maxBytes) {
+    this.maxBytes = maxBytes;
+    histories = new NamespaceHistories(maxBytes / 4);
+  }
 
   /**
    * Returns the entries that follow {@code afterSequence}, without a gap in those of the selected
@@ -106,7 +111,7 @@ public final class ChangeLog {
     }
     items.add(new Item(new EncodedEntry(entry.sequence(), bytes), entry.namespaces()));
     byteCount += bytes.length;
-    while (byteCount > MAX_BYTES) {
+    while (byteCount > maxBytes) {
       Item dropped = items.remove();
       byteCount -= dropped.entry().getByteCount();
       droppedSequence = dropped.entry().getSequence();

@@ -14,8 +14,6 @@ import java.util.stream.Stream;
  * part of the memory, so that a busy one cannot evict a quiet one's events. Not thread-safe.
  */
 final class NamespaceHistories {
-  static final long MAX_BYTES = 4 << 20;
-
   /** Above the limit on namespaces, so only deleted ones can cause a reset. */
   private static final int MAX_HISTORY_COUNT = 1024;
 
@@ -26,8 +24,13 @@ final class NamespaceHistories {
   }
 
   private final Map<String, History> historiesByNamespace = new HashMap<>();
+  private final long maxBytes;
   private long startSequence;
   private long byteCount;
+
+  NamespaceHistories(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /** An entry of several namespaces counts once for each. */
   long getByteCount() {
@@ -81,7 +84,7 @@ final class NamespaceHistories {
 
   /** It changes only when the number of namespaces doubles, so all are trimmed rarely. */
   private long getShareBytes() {
-    return MAX_BYTES / IntMath.ceilingPowerOfTwo(Math.max(1, historiesByNamespace.size()));
+    return maxBytes / IntMath.ceilingPowerOfTwo(Math.max(1, historiesByNamespace.size()));
   }
 
   private void trimHistory(History history) {

@@ -2,6 +2,7 @@ package dev.tiller.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class ChangeLogTest {
   private static final byte[] ENTRY_BYTES = new byte[64 << 10];
 
-  private final ChangeLog log = new ChangeLog();
+  private final ChangeLog log = new ChangeLog(HistoryBounds.DEFAULT.eventBytes());
 
   @Test
   void floodEvictsNeitherAQuietNamespacesEventsNorTheClusters() {
@@ -70,7 +71,7 @@ class ChangeLogTest {
     for (int index = 0; index < 3000; index++) {
       appendJobWrites("team" + index, 20);
       assertThat(log.listEntries().size() * (long) ENTRY_BYTES.length)
-          .isLessThanOrEqualTo(ChangeLog.MAX_BYTES + NamespaceHistories.MAX_BYTES);
+          .isLessThanOrEqualTo((16 + 4) << 20);
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Appends to the audit log, and bounds it. */
@@ -24,7 +23,6 @@ public final class AuditPolicy {
   private static final int CHUNK_BYTES = 16 << 10;
 
   private static final int CHUNK_OVERHEAD_BYTES = 160;
-  private static final long RETENTION_MILLIS = TimeUnit.DAYS.toMillis(90);
   private static final long MAX_BYTES = 32 << 20;
 
   /** On servers with a small heap, the log is limited to this share of the state's budget. */
@@ -74,7 +72,8 @@ public final class AuditPolicy {
     if (log.chunks().size() <= 1) {
       return write.build();
     }
-    if (proposed.getWallMillis() - log.chunks().first().getLastRecordedAtMs() > RETENTION_MILLIS) {
+    if (proposed.getWallMillis() - log.chunks().first().getLastRecordedAtMs()
+        > proposed.getBounds().auditMillis()) {
       return write.setDropOldestChunk(true).build();
     }
     long byteCount = log.chunkBytes() + log.chunks().size() * CHUNK_OVERHEAD_BYTES;
