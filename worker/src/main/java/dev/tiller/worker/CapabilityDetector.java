@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class CapabilityDetector {
   private CapabilityDetector() {}
 
-  static Set<String> listCapabilities(ExecDriver driver) {
+  static Set<String> listCapabilities(ExecDriver driver, DetectionCache cache) {
     ExecSettings settings = driver.getSettings();
     Set<String> capabilities = new TreeSet<>(Capabilities.FEATURES);
     capabilities.retainAll(driver.getSupervisorFeatures());
@@ -43,7 +43,7 @@ final class CapabilityDetector {
     }
     if (capabilities.remove(Capabilities.USER)) {
       for (String name : settings.getAllowedUsersList()) {
-        if (isHostUser(name)) {
+        if (isHostUser(name, cache)) {
           capabilities.add(Capabilities.USER + "." + name);
         }
         if (capabilities.contains(Capabilities.CONTAINERS) && !settings.getRootless()) {
@@ -63,9 +63,9 @@ final class CapabilityDetector {
     return Stream.of(names).allMatch(name -> Programs.findProgram(settings, name).isPresent());
   }
 
-  private static boolean isHostUser(String name) {
+  private static boolean isHostUser(String name, DetectionCache cache) {
     try {
-      var _ = UserIds.lookUpUser(name);
+      var _ = MachineDetector.lookUpUser(name, cache);
       return true;
     } catch (IOException _) {
       return false;

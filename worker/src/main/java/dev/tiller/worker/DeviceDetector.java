@@ -1,5 +1,6 @@
 package dev.tiller.worker;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
@@ -48,9 +49,9 @@ final class DeviceDetector {
   private DeviceDetector() {}
 
   /** Adds the {@code configured} devices, and the detected GPUs unless their kind is configured. */
-  static void addDevices(Map<String, List<Path>> configured, ExecSettings.Builder settings)
+  static void addDevices(Map<String, List<Path>> configured, ExecSettings.Builder settings, DetectionCache cache)
       throws IOException {
-    Map<String, NvidiaGpu> gpusByPath = detectGpus(settings.build());
+    Map<String, NvidiaGpu> gpusByPath = detectGpus(settings.build(), cache);
     Set<String> paths = new HashSet<>();
     for (var entry : new TreeMap<>(configured).entrySet()) {
       for (Path path : entry.getValue()) {
@@ -126,22 +127,32 @@ final class DeviceDetector {
     return attributes;
   }
 
-  private static Map<String, NvidiaGpu> detectGpus(ExecSettings settings) {
+  private static Map<String, NvidiaGpu> detectGpus(ExecSettings settings, DetectionCache cache) {
     Path program = Programs.findProgram(settings, "nvidia-smi").orElse(null);
-    if (program == null) {
-      return Map.of();
-    }
     try {
-      // The CSV form has no minor number, which names the device node.
-      return parseGpus(
-          Programs.runProgram(
-              new ProcessBuilder(program.toString(), "-q", "-x"),
-              new CompletableFuture<Boolean>()
-                  .completeOnTimeout(true, DETECTION_TIMEOUT_SECONDS, SECONDS)));
+      return parseGpus(cache.detectValue("the GPUs", () -> readReport(program)));
     } catch (IOException e) {
-      logger.warn("no GPU is detected, because {} failed: {}", program, e.getMessage());
+      if (program != null) {
+        logger.warn("no GPU is detected, because {} failed: {}", program, e.getMessage());
+      }
       return Map.of();
     }
+  }
+
+  /** An upgrade of the driver may remove {@code program} for a while. */
+  private static String readReport(@Nullable Path program) throws IOException {
+    if (program == null) {
+      throw new IOException("nvidia-smi is not installed");
+    }
+    // The CSV form has no minor number, which names the device node.
+    String report =
+        Programs.runProgram(
+            new ProcessBuilder(program.toString(), "-q", "-x"),
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, DETECTION_TIMEOUT_SECONDS, SECONDS));
+    // An invalid report must not replace the earlier one.
+    var _ = parseGpus(report);
+    return report;
   }
 
   /** Returns the GPUs of a report of nvidia-smi, by the path of their device node. */

@@ -36,16 +36,16 @@ final class MachineDetector {
 
   private MachineDetector() {}
 
-  static ExecSettings detectSettings(WorkerConfig config, List<GatewayAddress> storedServers)
+  static ExecSettings detectSettings(WorkerConfig config, List<GatewayAddress> storedServers, DetectionCache cache)
       throws IOException {
     boolean root = Linux.isRoot();
     String ownUser = root ? DEFAULT_TASK_USER : System.getProperty("user.name");
     String user = requireNonNullElse(config.isolation().taskUser(), ownUser);
-    UserIds ids = UserIds.lookUpUser(root ? user : "");
+    UserIds ids = lookUpUser(root ? user : "", cache);
     List<String> allowedUsers = new ArrayList<>(config.isolation().allowedUsers());
     allowedUsers.add(user);
     for (String name : allowedUsers) {
-      if (!root && !name.equals(ownUser) && UserIds.lookUpUser(name).userId() != ids.userId()) {
+      if (!root && !name.equals(ownUser) && lookUpUser(name, cache).userId() != ids.userId()) {
         throw new IOException("only a root worker can run tasks as user " + name);
       }
     }
@@ -74,10 +74,10 @@ final class MachineDetector {
       settings.addHiddenPaths(path.toAbsolutePath().toString());
     }
     for (WorkerConfig.HostPath exposed : config.isolation().exposedPaths()) {
-      settings.addExposedPaths(convertHostPath(exposed));
+      settings.addExposedPaths(convertHostPath(exposed, cache));
     }
     for (var volume : config.isolation().hostVolumes().entrySet()) {
-      HostPath path = convertHostPath(volume.getValue().path());
+      HostPath path = convertHostPath(volume.getValue().path(), cache);
       if (!root && config.dataDirectory().toRealPath().startsWith(path.getPath())) {
         throw new IOException(
             "host volume %s contains the data directory, whose keys tasks could then read"
@@ -94,7 +94,7 @@ final class MachineDetector {
             settings.addDownloadEnv(Variable.newBuilder().setName(name).setValue(value));
           }
         });
-    DeviceDetector.addDevices(config.capacity().devices(), settings);
+    DeviceDetector.addDevices(config.capacity().devices(), settings, cache);
     String authFile = System.getenv("REGISTRY_AUTH_FILE");
     if (authFile != null) {
       settings.addHiddenPaths(Path.of(authFile).toAbsolutePath().toString());
@@ -110,9 +110,20 @@ final class MachineDetector {
     return settings.build();
   }
 
-  private static HostPath convertHostPath(WorkerConfig.HostPath hostPath) throws IOException {
+  static UserIds lookUpUser(String name, DetectionCache cache) throws IOException {
+    // The lookup of two numbers needs no directory service.
+    return UserIds.lookUpUser(
+        cache.detectValue(
+            "the user " + name,
+            () -> {
+              UserIds ids = UserIds.lookUpUser(name);
+              return ids.userId() + ":" + ids.groupId();
+            }));
+  }
+
+  private static HostPath convertHostPath(WorkerConfig.HostPath hostPath, DetectionCache cache) throws IOException {
     return HostPath.newBuilder()
-        .setPath(hostPath.path().toRealPath().toString())
+        .setPath(cache.resolveLinks(hostPath.path()).toString())
         .setReadOnly(hostPath.readOnly())
         .build();
   }
@@ -129,7 +140,7 @@ final class MachineDetector {
     return Splitter.on('\0').omitEmptyStrings().splitToStream(paths).map(Path::of).toList();
   }
 
-  static WorkerInfo describeWorker(WorkerConfig config, ExecDriver driver, boolean diskPressure) {
+  static WorkerInfo describeWorker(WorkerConfig config, ExecDriver driver, boolean diskPressure, DetectionCache cache) {
     ExecSettings settings = driver.getSettings();
     Map<String, String> attributes = new TreeMap<>();
     config.meta().forEach((key, value) -> attributes.put("meta." + key, value));
@@ -146,7 +157,7 @@ final class MachineDetector {
     if (!driver.getSupervisorVersion().isEmpty()) {
       attributes.put("supervisor_version", driver.getSupervisorVersion());
     }
-    for (String capability : CapabilityDetector.listCapabilities(driver)) {
+    for (String capability : CapabilityDetector.listCapabilities(driver, cache)) {
       attributes.put(Capabilities.ATTRIBUTE_PREFIX + capability, Capabilities.ATTRIBUTE_VALUE);
     }
     settings

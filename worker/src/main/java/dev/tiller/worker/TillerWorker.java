@@ -49,6 +49,7 @@ public final class TillerWorker implements AutoCloseable {
   private final WorkerDirectory directory;
   private final DiskMonitor diskMonitor;
   private final Closer resources;
+  private final DetectionCache detections;
   private final ExecSettings settings;
   private final HistoryFile historyFile;
   private final ExecutorEventLoop loop;
@@ -76,7 +77,8 @@ public final class TillerWorker implements AutoCloseable {
     // One after another, the lookups of a slow name server would outlast a lease.
     Stream.concat(config.servers().stream(), storedServers.stream())
         .forEach(server -> transport.prefetchAddress(server.host()));
-    ExecSettings detected = MachineDetector.detectSettings(config, storedServers);
+    detections = DetectionCache.open(directory);
+    ExecSettings detected = MachineDetector.detectSettings(config, storedServers, detections);
     // The history file can be opened only after the enrolment.
     var historyStore = new AtomicReference<HistoryStore>(new HistoryStore.InMemory());
     Supplier<List<InetSocketAddress>> servers =
@@ -178,7 +180,7 @@ public final class TillerWorker implements AutoCloseable {
 
   /** Blocks until the driver's connection closes, and returns false if the worker is closing. */
   private boolean runAgent(ExecDriver driver) {
-    WorkerInfo info = MachineDetector.describeWorker(config, driver, diskMonitor.isUnderPressure());
+    WorkerInfo info = MachineDetector.describeWorker(config, driver, diskMonitor.isUnderPressure(), detections);
     var volumes = new DiskVolumeStore(directory, loop, driver::deleteVolumes);
     var agent =
         new Agent(

@@ -1,5 +1,6 @@
 package dev.tiller.worker;
 
+import java.util.ArrayList;
 import static dev.tiller.worker.ArtifactServer.createFile;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +85,21 @@ final class ContainerVolumeTest {
 
     assertThat(runSuccessfully(update)).isEqualTo("data/second 755\n");
     assertThat(runSuccessfully(createTask(10, "tools", script))).isEqualTo("data/second 755\n");
+  }
+
+  @Test
+  void artifactIsUpdatedAlthoughOneVersionHasNoFileInTheVolume(@TempDir Path directory)
+      throws Exception {
+    List<String> outputs = new ArrayList<>();
+    for (String members : List.of("run", "run data/settings data/table", "run other")) {
+      TaskLaunch.Builder launch = createTask(21, "", "grep -r . data/* || :; echo mine >data/settings");
+      String script = "mkdir -p data; echo seed | tee %s; tar cf result %s";
+      byte[] archive = createFile(directory, script.formatted(members, members));
+      launch.getTemplateBuilder().addArtifacts(server.serveArtifact(lastTaskId + ".tar", archive));
+      outputs.add(runSuccessfully(launch));
+    }
+
+    assertThat(outputs).containsExactly("", "data/settings:mine\ndata/table:seed\n", "mine\n");
   }
 
   @Test

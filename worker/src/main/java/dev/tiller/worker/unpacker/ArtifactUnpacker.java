@@ -1,5 +1,7 @@
 package dev.tiller.worker.unpacker;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *   <li>{@code --slot-volume} or {@code --host-volume} KEY MOUNT_POINT, where the mount points of
  *       one volume have the same key
  *   <li>{@code --artifact} ID KIND FILE TARGET, as in {@link Artifact}
+ *   <li>{@code --previous-artifact} ID, for each artifact of the previous start, if that is known
  *   <li>{@code --legacy-download} FILE, as in {@link LegacyRecords}
  * </ul>
  */
@@ -36,6 +39,7 @@ public final class ArtifactUnpacker {
   private final String completionKey;
   private final List<Volume> volumes;
   private final List<Artifact> artifacts = new ArrayList<>();
+  private final Set<String> previousIds = new HashSet<>();
   private final List<Path> legacyDownloads = new ArrayList<>();
 
   ArtifactUnpacker(Path taskDirectory, List<String> arguments) {
@@ -53,6 +57,7 @@ public final class ArtifactUnpacker {
                     values.next(),
                     Path.of(values.next()),
                     taskDirectory.resolve(values.next()).normalize()));
+        case "--previous-artifact" -> previousIds.add(values.next());
         case "--legacy-download" -> legacyDownloads.add(Path.of(values.next()));
         case "--slot-volume", "--host-volume" -> {
           String key = values.next();
@@ -129,10 +134,11 @@ public final class ArtifactUnpacker {
     for (Volume volume : volumes) {
       volume.syncStagedFiles();
     }
+    var change = Succession.Change.between(previousIds, artifacts);
     // A conflict in any volume must fail the start before another volume changes.
     List<VolumeUpdate> updates = new ArrayList<>();
     for (Map.Entry<Volume, LegacyRecords> item : legacyRecords.entrySet()) {
-      updates.add(VolumeUpdate.planUpdate(item.getKey(), item.getValue()));
+      updates.add(VolumeUpdate.planUpdate(item.getKey(), item.getValue(), change));
     }
     for (VolumeUpdate update : updates) {
       update.applyUpdate(directories);

@@ -12,6 +12,21 @@ import java.util.Set;
  * artifacts, only a common file shows which ones belong together.
  */
 final class Succession {
+  /** How the job's artifacts differ from those of the previous start, in any directory. */
+  record Change(Set<String> removedIds, Set<String> insertedIds) {
+    /** {@code previousIds} is empty if they are unknown. */
+    static Change between(Set<String> previousIds, List<Artifact> artifacts) {
+      var change = new Change(new HashSet<>(previousIds), new HashSet<>());
+      for (Artifact artifact : artifacts) {
+        change.removedIds().remove(artifact.id());
+        if (!previousIds.isEmpty() && !previousIds.contains(artifact.id())) {
+          change.insertedIds().add(artifact.id());
+        }
+      }
+      return change;
+    }
+  }
+
   /** Replaces the SHA-256 in the owner of a file that an unfinished update may have changed. */
   private static final String UNFINISHED = "unfinished";
 
@@ -22,7 +37,7 @@ final class Succession {
   private final Set<String> addedIds = new HashSet<>();
 
   /** {@code currentFiles} are those of the task's artifacts. */
-  Succession(Map<Path, Manifest.Entry> entries, Map<Path, Volume.StagedFile> currentFiles) {
+  Succession(Map<Path, Manifest.Entry> entries, Map<Path, Volume.StagedFile> currentFiles, Change change) {
     Set<List<String>> overlappingPairs = new HashSet<>();
     for (Map.Entry<Path, Volume.StagedFile> file : currentFiles.entrySet()) {
       currentIds.add(file.getValue().owner());
@@ -34,7 +49,10 @@ final class Succession {
     }
     overlappedIds.removeAll(currentIds);
     newIds.addAll(currentIds);
-    Set<String> previousIds = new HashSet<>();
+    // The entries and the files lack the artifacts that have no file in this volume.
+    newIds.addAll(change.insertedIds());
+    Set<String> previousIds = new HashSet<>(change.removedIds());
+    entries.values().forEach(entry -> previousIds.remove(entry.owner()));
     Set<String> unfinishedIds = new HashSet<>();
     for (Manifest.Entry entry : entries.values()) {
       newIds.remove(entry.owner());

@@ -40,11 +40,11 @@ final class VolumeUpdate {
   /** Override the previous entries during the update, when a file may have either content. */
   private final Map<Path, Manifest.Entry> interimEntries = new HashMap<>();
 
-  private VolumeUpdate(Volume volume, LegacyRecords legacyRecords) {
+  private VolumeUpdate(Volume volume, LegacyRecords legacyRecords, Succession.Change change) {
     this.volume = volume;
     this.legacyRecords = legacyRecords;
     this.backups = new Backups(volume);
-    this.succession = new Succession(volume.getEntries(), volume.getStagedFiles());
+    this.succession = new Succession(volume.getEntries(), volume.getStagedFiles(), change);
   }
 
   /**
@@ -52,8 +52,8 @@ final class VolumeUpdate {
    *
    * @throws IOException if an added artifact would have to replace a file of the task
    */
-  static VolumeUpdate planUpdate(Volume volume, LegacyRecords legacyRecords) throws IOException {
-    var update = new VolumeUpdate(volume, legacyRecords);
+  static VolumeUpdate planUpdate(Volume volume, LegacyRecords legacyRecords, Succession.Change change) throws IOException {
+    var update = new VolumeUpdate(volume, legacyRecords, change);
     volume.getStagedFiles().keySet().forEach(path -> update.requireDirectory(path.getParent()));
     volume.getStagedDirectories().keySet().forEach(update::requireDirectory);
     for (Map.Entry<Path, Manifest.Entry> item : volume.getEntries().entrySet()) {

@@ -59,11 +59,14 @@ public final class TaskArtifacts {
     List<String> layout = new ArrayList<>(options);
     for (Artifact artifact : artifacts) {
       String target = getTarget(artifact);
-      String id = hashName(Path.of(target).toString()) + "." + artifact.getSha256();
+      String id = getId(artifact);
       Path file = downloads.getArtifactFile(artifact);
       Collections.addAll(options, "--artifact", id, getKind(artifact), file.toString(), target);
       Collections.addAll(layout, id, getKind(artifact));
       inputFiles.add(file);
+    }
+    for (String id : volumes.isEmpty() ? List.<String>of() : ArtifactHistory.readIds(task)) {
+      Collections.addAll(options, "--previous-artifact", id);
     }
     for (Path file : volumes.isEmpty() ? List.<Path>of() : pinLegacyDownloads(pin)) {
       Collections.addAll(options, "--legacy-download", file.toString());
@@ -166,7 +169,19 @@ public final class TaskArtifacts {
     return Path.of(ArtifactUnpacker.RECORDS_DIRECTORY, getJobKey(task));
   }
 
-  private static String getJobKey(TaskContext task) {
+  static List<String> listIds(TaskContext task) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (Artifact artifact : ContainerMounts.listUnpackedArtifacts(task)) {
+      ids.add(getId(artifact));
+    }
+    return ids;
+  }
+
+  private static String getId(Artifact artifact) throws IOException {
+    return hashName(Path.of(getTarget(artifact)).toString()) + "." + artifact.getSha256();
+  }
+
+  static String getJobKey(TaskContext task) {
     String jobName = task.launch().getJobName();
     return hashName(Objects.requireNonNullElse(JobSpecs.findTemplateName(jobName), jobName));
   }

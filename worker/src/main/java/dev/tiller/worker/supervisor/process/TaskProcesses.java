@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.process;
 
+import dev.tiller.worker.supervisor.artifacts.ArtifactHistory;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.worker.supervisor.TaskContext;
@@ -98,6 +99,7 @@ public final class TaskProcesses {
    * have exited. Blocks on the disk and on the task's volumes.
    */
   public List<Step> createNextStage(@Nullable CommandProcess network) throws IOException {
+    ArtifactHistory.recordIds(task);
     List<Step> steps = new ArrayList<>();
     do {
       Map.Entry<TaskCommand, Sandbox> next = requireNonNull(pendingSandboxes.pollFirstEntry());

@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor.volumes;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
@@ -56,29 +58,25 @@ class VolumeSubPathTest {
   void directoryThatReplacesANewOneKeepsItsOwner(@TempDir Path volume) throws Exception {
     assumeTrue(Linux.isRoot());
     Path other = Files.createDirectory(volume.resolve("other"));
-    Path path = volume.resolve("new");
-    var isFinished = new AtomicBoolean();
-    Thread swapper =
-        Thread.ofPlatform()
-            .start(() -> {
-              while (!isFinished.get()) {
-                try {
-                  if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
-                      && path.toFile().delete()) {
-                    Files.delete(Files.createSymbolicLink(path, other.getFileName()));
-                  }
-                } catch (IOException _) {
-                  // The next resolution has created the directory again.
-                }
+    for (int attempt = 0; attempt < 500; attempt++) {
+      Path path = volume.resolve("new-" + attempt);
+      var isStarted = new CountDownLatch(1);
+      var isResolved = new AtomicBoolean();
+      var swap =
+          new FutureTask<>(() -> {
+            isStarted.countDown();
+            while (!isResolved.get()) {
+              if (path.toFile().delete()) {
+                return Files.createSymbolicLink(path, other.getFileName());
               }
-            });
-    try {
-      for (int attempt = 0; attempt < 3000; attempt++) {
-        var _ = catchIOException(() -> resolveAsRoot(volume, "new"));
-      }
-    } finally {
-      isFinished.set(true);
-      swapper.join();
+            }
+            return path;
+          });
+      Thread.ofPlatform().start(swap);
+      isStarted.await();
+      var _ = catchIOException(() -> resolveAsRoot(volume, path.getFileName().toString()));
+      isResolved.set(true);
+      swap.get();
     }
 
     assertThat(Files.getAttribute(other, "unix:uid")).isEqualTo(0);
