@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,28 @@ class PromiseTest extends DirectedTest {
     awaitRunning("service", 1, 6 * SECOND);
 
     assertThat(getRunning("service").getFirst().launch.getTaskId()).isEqualTo(taskId);
+    resume.run();
+    cluster.runFor(15 * SECOND);
+    runJob(Jobs.createService("service", 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 0", "1, 0, 1"})
+  void restartInPlaceFollowsAChangedPolicy(int oldAttempts, int newAttempts, int expectedCount) {
+    startCluster(3, 1);
+    JobSpec.Builder spec = Jobs.makeFailing(Jobs.createService("service", 1), 30_000);
+    spec.getRestartBuilder().setMaxAttempts(oldAttempts);
+    execute(Jobs.putJob(spec));
+    awaitRunning("service", 1, SECOND);
+    spec.getRestartBuilder().setMaxAttempts(newAttempts);
+    execute(Jobs.putJob(spec));
+    cluster.runFor(3 * SECOND);
+
+    Runnable resume = faults.stallAllDisks();
+    awaitRunning("service", 0, 31 * SECOND);
+    cluster.runFor(10 * SECOND);
+
+    assertThat(getRunning("service")).hasSize(expectedCount);
     resume.run();
     cluster.runFor(15 * SECOND);
     runJob(Jobs.createService("service", 1));

@@ -387,6 +387,7 @@ final class GatewayShard {
             .setPosition(Histories.getPosition(state))
             .setPrefersStandby(host.prefersOtherServers())
             .setPromiseTerms(state.getClusterInfo().getPromiseTerms())
+            .addAllRestartPolicies(RestartPolicyUpdates.listUpdates(state, worker))
             .addAllFailedServerIds(view.failedServerIds());
     HistoryPosition contained =
         session.assignments.findContainedPosition(state, grant.getPosition());

@@ -458,6 +458,7 @@ public final class Agent {
         return;
       }
       renewals.recordGrant(grant);
+      driver.updateRestartPolicies(grant.getRestartPoliciesList());
       honorGrants();
       if (links.suspectStandbys(grant.getFailedServerIdsList())) {
         // The pending renewal was scheduled for a worker that has a standby.

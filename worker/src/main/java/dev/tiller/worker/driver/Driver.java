@@ -1,5 +1,6 @@
 package dev.tiller.worker.driver;
 
+import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.StopReason;
@@ -40,6 +41,9 @@ public interface Driver {
   default void extendLeases(long renewalSentNanos) {
     extendLeases(renewalSentNanos, PromiseTerms.getDefaultInstance());
   }
+
+  /** Takes effect with the next {@link #extendLeases} at the latest. Unknown tasks are ignored. */
+  void updateRestartPolicies(List<RestartPolicyUpdate> updates);
 
   /** Returns false for a supervisor of release 0.3.0, which lacks {@link #extendOnPromises}. */
   boolean acceptsPromises();

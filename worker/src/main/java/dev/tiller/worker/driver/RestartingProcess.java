@@ -44,6 +44,7 @@ final class RestartingProcess implements TaskProcess {
   /** Has the latest content of each file. */
   private TaskLaunch launch;
 
+  private RestartPolicy policy;
   private @Nullable TaskProcess process;
   private @Nullable Exit withheldExit;
   private boolean hasStarted;
@@ -55,6 +56,7 @@ final class RestartingProcess implements TaskProcess {
     this.loop = loop;
     this.runtime = runtime;
     this.launch = launch;
+    this.policy = launch.getRestart();
     this.listener = listener;
   }
 
@@ -63,6 +65,10 @@ final class RestartingProcess implements TaskProcess {
     runStartNanos = loop.readNanos();
     process = runtime.createProcess(launch, new RunListener());
     process.start();
+  }
+
+  void setPolicy(RestartPolicy newPolicy) {
+    policy = newPolicy;
   }
 
   /** {@code renewalSentNanos} is on the raw clock. */
@@ -117,14 +123,13 @@ final class RestartingProcess implements TaskProcess {
   }
 
   private void handleExit(StopReason reason, int exitCode, String detail) {
-    RestartPolicy policy = launch.getRestart();
     long maxDelayMillis = Math.max(MIN_DELAY_MILLIS, policy.getMaxDelayMs());
     boolean wasStable = loop.readNanos() - runStartNanos > MILLISECONDS.toNanos(maxDelayMillis);
     failureCount = wasStable ? 1 : failureCount + 1;
     if (isStopping
         || !hasStarted
         || reason == StopReason.NONE
-        || failureCount == policy.getMaxAttempts()) {
+        || (policy.getMaxAttempts() > 0 && failureCount >= policy.getMaxAttempts())) {
       listener.onExited(reason, exitCode, detail);
       return;
     }

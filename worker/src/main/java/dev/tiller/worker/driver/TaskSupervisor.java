@@ -1,5 +1,6 @@
 package dev.tiller.worker.driver;
 
+import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
@@ -214,6 +215,18 @@ public final class TaskSupervisor implements Driver {
       }
       task.launch = launch.build();
       task.process.updateFiles(files, signals);
+    }
+  }
+
+  @Override
+  public void updateRestartPolicies(List<RestartPolicyUpdate> updates) {
+    for (RestartPolicyUpdate update : updates) {
+      for (long taskId : update.getTaskIdsList()) {
+        SupervisedTask task = tasks.get(taskId);
+        if (task != null && task.process instanceof RestartingProcess process) {
+          process.setPolicy(update.getPolicy());
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.worker.exec;
 
+import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -58,6 +59,7 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
   private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
   private Consumer<TaskReport> listener = _ -> {};
   private List<RetainedTask> retainedTasks;
+  private List<RestartPolicyUpdate> restartPolicies = List.of();
   private Consumer<DownloadStatuses> downloadListener = _ -> {};
 
   ExecDriver(
@@ -291,13 +293,18 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
     }
     sendExtension(
         SupervisorRequest.newBuilder()
-            .setExtendLeasesRawNanos(renewalSentNanos)
+            .addAllRestartPolicies(restartPolicies).setExtendLeasesRawNanos(renewalSentNanos)
             .setPromiseTerms(terms));
   }
 
   @Override
   public boolean acceptsPromises() {
     return getSupervisorFeatures().contains(Capabilities.PROMISES);
+  }
+
+  @Override
+  public void updateRestartPolicies(List<RestartPolicyUpdate> updates) {
+    restartPolicies = updates;
   }
 
   @Override

@@ -278,6 +278,7 @@ public final class SupervisorProcess implements TaskRuntime {
   }
 
   private void extendLeases(SupervisorRequest request) {
+    tasks.updateRestartPolicies(request.getRestartPoliciesList());
     tasks.extendLeases(request.getExtendLeasesRawNanos(), request.getPromiseTerms());
     sendEvent(SupervisorEvent.newBuilder().setLeasesExtended(true));
   }
