@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor.sandbox;
 
+import dev.tiller.worker.supervisor.process.TaskCommand;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -73,7 +74,7 @@ public final class HiddenPathMonitor {
     // The owned paths come last. They are many, and the agent lists them only at its start.
     int count = hiddenPaths.size() - task.settings().getOwnedPathsCount();
     List<String> paths = new ArrayList<>(hiddenPaths.subList(0, count));
-    if (step.command().image().isEmpty()) {
+    if (step.command().image().isEmpty() && step.command().role() != TaskCommand.Role.ARTIFACT) {
       paths.addAll(ForeignVolumes.listMonitoredPaths(task));
     }
     commands.add(
@@ -131,8 +132,13 @@ public final class HiddenPathMonitor {
 
   private static void updateCommand(Command command, String path, Object version) {
     try {
+      Path realPath = HostPaths.resolveLinks(Path.of(path));
+      // A task with an enclosing volume can replace a host volume with a link to any directory.
+      boolean isHidden =
+          realPath.equals(Path.of(path))
+              || command.task().settings().getHiddenPathsList().contains(path);
       // The command may have copied its mounts meanwhile, so a cover is checked by the next poll.
-      if (!coverPath(command.step(), HostPaths.resolveLinks(Path.of(path)))) {
+      if (!isHidden || !coverPath(command.step(), realPath)) {
         command.versionsByPath().put(path, version);
       }
     } catch (IOException | RuntimeException e) {
