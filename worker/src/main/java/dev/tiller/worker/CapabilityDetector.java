@@ -5,7 +5,6 @@ import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.process.Programs;
 import dev.tiller.worker.supervisor.sandbox.MappedPortAddress;
 import dev.tiller.worker.supervisor.sandbox.TaskNetwork;
-import dev.tiller.worker.supervisor.sandbox.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,6 @@ package dev.tiller.worker;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;

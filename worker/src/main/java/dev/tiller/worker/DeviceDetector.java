@@ -1,6 +1,5 @@
 package dev.tiller.worker;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
@@ -31,6 +30,7 @@ import javax.xml.xpath.XPath;
 import javax.xml.xpath.XPathExpressionException;
 import javax.xml.xpath.XPathFactory;
 import javax.xml.xpath.XPathNodes;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.w3c.dom.Node;
@@ -49,7 +49,8 @@ final class DeviceDetector {
   private DeviceDetector() {}
 
   /** Adds the {@code configured} devices, and the detected GPUs unless their kind is configured. */
-  static void addDevices(Map<String, List<Path>> configured, ExecSettings.Builder settings, DetectionCache cache)
+  static void addDevices(
+      Map<String, List<Path>> configured, ExecSettings.Builder settings, DetectionCache cache)
       throws IOException {
     Map<String, NvidiaGpu> gpusByPath = detectGpus(settings.build(), cache);
     Set<String> paths = new HashSet<>();

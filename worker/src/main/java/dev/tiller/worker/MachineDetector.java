@@ -36,7 +36,8 @@ final class MachineDetector {
 
   private MachineDetector() {}
 
-  static ExecSettings detectSettings(WorkerConfig config, List<GatewayAddress> storedServers, DetectionCache cache)
+  static ExecSettings detectSettings(
+      WorkerConfig config, List<GatewayAddress> storedServers, DetectionCache cache)
       throws IOException {
     boolean root = Linux.isRoot();
     String ownUser = root ? DEFAULT_TASK_USER : System.getProperty("user.name");
@@ -121,7 +122,8 @@ final class MachineDetector {
             }));
   }
 
-  private static HostPath convertHostPath(WorkerConfig.HostPath hostPath, DetectionCache cache) throws IOException {
+  private static HostPath convertHostPath(WorkerConfig.HostPath hostPath, DetectionCache cache)
+      throws IOException {
     return HostPath.newBuilder()
         .setPath(cache.resolveLinks(hostPath.path()).toString())
         .setReadOnly(hostPath.readOnly())
@@ -140,7 +142,8 @@ final class MachineDetector {
     return Splitter.on('\0').omitEmptyStrings().splitToStream(paths).map(Path::of).toList();
   }
 
-  static WorkerInfo describeWorker(WorkerConfig config, ExecDriver driver, boolean diskPressure, DetectionCache cache) {
+  static WorkerInfo describeWorker(
+      WorkerConfig config, ExecDriver driver, boolean diskPressure, DetectionCache cache) {
     ExecSettings settings = driver.getSettings();
     Map<String, String> attributes = new TreeMap<>();
     config.meta().forEach((key, value) -> attributes.put("meta." + key, value));

@@ -180,7 +180,8 @@ public final class TillerWorker implements AutoCloseable {
 
   /** Blocks until the driver's connection closes, and returns false if the worker is closing. */
   private boolean runAgent(ExecDriver driver) {
-    WorkerInfo info = MachineDetector.describeWorker(config, driver, diskMonitor.isUnderPressure(), detections);
+    WorkerInfo info =
+        MachineDetector.describeWorker(config, driver, diskMonitor.isUnderPressure(), detections);
     var volumes = new DiskVolumeStore(directory, loop, driver::deleteVolumes);
     var agent =
         new Agent(

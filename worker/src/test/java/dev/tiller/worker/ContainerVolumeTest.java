@@ -1,6 +1,5 @@
 package dev.tiller.worker;
 
-import java.util.ArrayList;
 import static dev.tiller.worker.ArtifactServer.createFile;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,7 +92,8 @@ final class ContainerVolumeTest {
       throws Exception {
     List<String> outputs = new ArrayList<>();
     for (String members : List.of("run", "run data/settings data/table", "run other")) {
-      TaskLaunch.Builder launch = createTask(21, "", "grep -r . data/* || :; echo mine >data/settings");
+      TaskLaunch.Builder launch =
+          createTask(21, "", "grep -r . data/* || :; echo mine >data/settings");
       String script = "mkdir -p data; echo seed | tee %s; tar cf result %s";
       byte[] archive = createFile(directory, script.formatted(members, members));
       launch.getTemplateBuilder().addArtifacts(server.serveArtifact(lastTaskId + ".tar", archive));

@@ -62,7 +62,11 @@ class DeviceDetectorTest {
     Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("/dev/full"));
     var devices = Map.of("gpu", List.of(Path.of("/dev/full")), "fpga", List.of(link));
 
-    assertThatThrownBy(() -> DeviceDetector.addDevices(devices, ExecSettings.newBuilder(), new DetectionCache(directory.resolve("cache"), false)))
+    assertThatThrownBy(() ->
+            DeviceDetector.addDevices(
+                devices,
+                ExecSettings.newBuilder(),
+                new DetectionCache(directory.resolve("cache"), false)))
         .hasMessage("--device names /dev/full twice");
   }
 
@@ -70,7 +74,11 @@ class DeviceDetectorTest {
   void regularFileIsNoDevice(@TempDir Path directory) throws IOException {
     var devices = Map.of("gpu", List.of(Files.createFile(directory.resolve("file"))));
 
-    assertThatThrownBy(() -> DeviceDetector.addDevices(devices, ExecSettings.newBuilder(), new DetectionCache(directory.resolve("cache"), false)))
+    assertThatThrownBy(() ->
+            DeviceDetector.addDevices(
+                devices,
+                ExecSettings.newBuilder(),
+                new DetectionCache(directory.resolve("cache"), false)))
         .hasMessageEndingWith("which is not a character or block device");
   }
 }

@@ -1,10 +1,10 @@
 package dev.tiller.worker.driver;
 
-import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
 import java.util.OptionalLong;

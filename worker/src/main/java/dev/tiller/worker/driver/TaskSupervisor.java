@@ -1,6 +1,5 @@
 package dev.tiller.worker.driver;
 
-import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
@@ -13,6 +12,7 @@ import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.DownloadOrders;
+import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop.Timer;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;

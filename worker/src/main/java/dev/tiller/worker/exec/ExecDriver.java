@@ -1,6 +1,5 @@
 package dev.tiller.worker.exec;
 
-import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -12,6 +11,7 @@ import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.DownloadOrders;
 import dev.tiller.protocol.wire.DownloadStatuses;
 import dev.tiller.protocol.wire.LogChunk;
+import dev.tiller.protocol.wire.RestartPolicyUpdate;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.Driver;
@@ -293,7 +293,8 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
     }
     sendExtension(
         SupervisorRequest.newBuilder()
-            .addAllRestartPolicies(restartPolicies).setExtendLeasesRawNanos(renewalSentNanos)
+            .addAllRestartPolicies(restartPolicies)
+            .setExtendLeasesRawNanos(renewalSentNanos)
             .setPromiseTerms(terms));
   }
 

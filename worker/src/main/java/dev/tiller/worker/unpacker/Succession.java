@@ -37,7 +37,8 @@ final class Succession {
   private final Set<String> addedIds = new HashSet<>();
 
   /** {@code currentFiles} are those of the task's artifacts. */
-  Succession(Map<Path, Manifest.Entry> entries, Map<Path, Volume.StagedFile> currentFiles, Change change) {
+  Succession(
+      Map<Path, Manifest.Entry> entries, Map<Path, Volume.StagedFile> currentFiles, Change change) {
     Set<List<String>> overlappingPairs = new HashSet<>();
     for (Map.Entry<Path, Volume.StagedFile> file : currentFiles.entrySet()) {
       currentIds.add(file.getValue().owner());

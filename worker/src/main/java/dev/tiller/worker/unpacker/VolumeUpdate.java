@@ -52,7 +52,8 @@ final class VolumeUpdate {
    *
    * @throws IOException if an added artifact would have to replace a file of the task
    */
-  static VolumeUpdate planUpdate(Volume volume, LegacyRecords legacyRecords, Succession.Change change) throws IOException {
+  static VolumeUpdate planUpdate(
+      Volume volume, LegacyRecords legacyRecords, Succession.Change change) throws IOException {
     var update = new VolumeUpdate(volume, legacyRecords, change);
     volume.getStagedFiles().keySet().forEach(path -> update.requireDirectory(path.getParent()));
     volume.getStagedDirectories().keySet().forEach(update::requireDirectory);

@@ -1,10 +1,10 @@
 package dev.tiller.worker.supervisor.process;
 
-import dev.tiller.worker.supervisor.artifacts.ArtifactHistory;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.TaskFiles;
+import dev.tiller.worker.supervisor.artifacts.ArtifactHistory;
 import dev.tiller.worker.supervisor.artifacts.DownloadCache;
 import dev.tiller.worker.supervisor.artifacts.TaskArtifacts;
 import dev.tiller.worker.supervisor.artifacts.TaskDownloads;

@@ -1,12 +1,12 @@
 package dev.tiller.worker.supervisor.sandbox;
 
-import dev.tiller.worker.supervisor.process.TaskCommand;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.process.CommandProcess;
+import dev.tiller.worker.supervisor.process.TaskCommand;
 import dev.tiller.worker.supervisor.process.TaskProcesses.Step;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,5 @@
 package dev.tiller.worker.supervisor.volumes;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
@@ -14,9 +12,10 @@ import dev.tiller.worker.supervisor.process.Linux;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
