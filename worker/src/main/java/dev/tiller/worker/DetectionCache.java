@@ -101,8 +101,8 @@ final class DetectionCache {
       }
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNull(e.getCause());
-      // An absent file is a result.
-      if (fallback == null || cause instanceof NoSuchFileException) {
+      // A path that no agent has found is a mistake in the options.
+      if (fallback == null || (cause instanceof NoSuchFileException && !values.containsKey(key))) {
         Throwables.throwIfInstanceOf(cause, IOException.class);
         throw new IllegalStateException("cannot detect " + key, cause);
       }

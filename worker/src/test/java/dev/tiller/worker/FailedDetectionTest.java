@@ -64,6 +64,8 @@ final class FailedDetectionTest {
       assertThat(worker.getAttribute("device.gpu.model")).isEqualTo("L4");
 
       writeProgram("nvidia-smi", "exit 18");
+      Path volume = directory.resolve("read only");
+      Files.delete(volume);
       writeProgram("id", "case $* in *daemon) exit 1 ;; esac; exec /usr/bin/id \"$@\"");
       restartAgent(worker);
       assertThat(worker.getAttribute("device.gpu.model")).isEqualTo("L4");
@@ -71,6 +73,7 @@ final class FailedDetectionTest {
 
       worker.getAgent().destroyForcibly().waitFor();
       worker.killSupervisor();
+      Files.createDirectory(volume);
       worker.startAgent(false);
       assertThat(worker.listCapabilities()).doesNotContain("user.daemon");
     }

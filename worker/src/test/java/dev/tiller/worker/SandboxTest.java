@@ -134,6 +134,26 @@ record SandboxTest(User user) {
   }
 
   @Test
+  void absentExposedPathKeepsNoTaskFromStarting() throws Exception {
+    runOnMachine("mv 'read only' moved");
+    TaskReport report = gateway.runTask(createTask("", "true"));
+    runOnMachine("mv moved 'read only'");
+
+    assertThat(report.getStopReason()).as("%s", report).isEqualTo(StopReason.COMPLETED);
+  }
+
+  @Test
+  void unresponsiveExposedPathKeepsNoTaskFromStarting() throws Exception {
+    runBesideStalledMount(
+        "exposed",
+        () -> {
+          assertThat(gateway.runTask(createTask("", "true")).getStopReason())
+              .isEqualTo(StopReason.COMPLETED);
+          return null;
+        });
+  }
+
+  @Test
   void artifactOfAContainerWritesNothingOnTheMachine(@TempDir Path directory) throws Exception {
     Path exposed = workerDirectory.resolve("exposed");
     Files.createSymbolicLink(directory.resolve("link"), exposed);

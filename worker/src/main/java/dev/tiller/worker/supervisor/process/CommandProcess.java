@@ -342,7 +342,7 @@ public final class CommandProcess {
     while (stderrCopier.isAlive() && !stderr.isFull()) {
       Uninterruptibles.joinUninterruptibly(stderrCopier, START_POLL_INTERVAL);
     }
-    if (stderr.getBufferedText().startsWith(LaunchShell.ENV_PROGRAM)) {
+    if (stderr.getBufferedText().contains(LaunchShell.ENV_PROGRAM)) {
       stderr.replaceBufferedText("the program " + LaunchShell.EXEC_ERROR);
       return false;
     }

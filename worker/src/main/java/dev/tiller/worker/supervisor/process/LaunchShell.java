@@ -18,8 +18,8 @@ public final class LaunchShell {
   static final String EXEC_ERROR = "cannot be executed; check its interpreter and format";
 
   /**
-   * Sets the variables that the shell cannot. env exits after a failed exec, and its message begins
-   * with this path, whose random spelling no program of a task sees.
+   * Sets the variables that the shell cannot. env exits after a failed exec, and its message has
+   * this path, whose random spelling no program of a task sees.
    */
   static final String ENV_PROGRAM =
       new Random()
@@ -31,10 +31,11 @@ public final class LaunchShell {
 
   /**
    * After a failed exec, the shell takes another name and stops until {@link #waitForExec} has seen
-   * that. Its exit code alone could also be the program's.
+   * that. Its exit code alone could also be the program's. bash runs the trap only with execfail.
    */
   static final String EXEC_FAILURE_TRAP =
       """
+      [ -z "$BASH_VERSION" ] || shopt -s execfail
       trap 'printf "%%s: %s\\n" "$1" >&2
       printf %s >/proc/self/comm && kill -STOP $$' EXIT
       """

@@ -26,11 +26,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /** A task's environment variables, and the scripts that run a command with them. */
 public final class TaskEnvironment {
   private static final String ALIAS_PREFIX = "TILLER_ALIAS_";
   private static final String ENV_PROGRAM = "/usr/bin/env";
+
+  /** The variables that dash or bash, either of which may be /bin/sh, refuses or changes. */
+  private static final Pattern SPECIAL_NAME =
+      Pattern.compile(
+          "_|BASH.*|COMP_.*|DIRSTACK|EPOCH(REALTIME|SECONDS)|E?UID|EXECIGNORE|FUNCNAME|GROUPS|HIST.*"
+              + "|LINENO|OPTIND|PIPESTATUS|PPID|S?RANDOM|SECONDS|SHELLOPTS|SHLVL");
 
   private final Map<String, String> variables = new LinkedHashMap<>();
 
@@ -171,10 +178,10 @@ public final class TaskEnvironment {
     return createPreamble(command) + formatExec(ENV_PROGRAM, "<&3");
   }
 
-  /** A shell interprets OPTIND, and drops names with dots. */
+  /** A shell interprets some names, and drops those with dots. */
   private List<String> listAliasedNames() {
     return variables.keySet().stream()
-        .filter(name -> name.equals("OPTIND") || !SHELL_NAME.matcher(name).matches())
+        .filter(name -> SPECIAL_NAME.matcher(name).matches() || !SHELL_NAME.matcher(name).matches())
         .sorted()
         .toList();
   }

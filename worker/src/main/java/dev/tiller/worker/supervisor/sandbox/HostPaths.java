@@ -15,16 +15,11 @@ public final class HostPaths {
   /** The agent has resolved the path's links. A later one may come from a task. */
   public static Path getSource(HostPath declared) throws IOException {
     Path path = Path.of(declared.getPath());
-    if (hasGainedLink(declared)) {
+    if (!path.toRealPath().equals(path)) {
       throw new IOException(
           "the path %s has gained a symbolic link since the agent started".formatted(path));
     }
     return path;
-  }
-
-  static boolean hasGainedLink(HostPath declared) throws IOException {
-    Path path = Path.of(declared.getPath());
-    return !path.toRealPath().equals(path);
   }
 
   /** Returns the real paths to hide below {@code source}, none of which contains another. */

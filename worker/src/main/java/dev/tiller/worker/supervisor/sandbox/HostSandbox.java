@@ -75,14 +75,18 @@ public final class HostSandbox implements Sandbox {
     ForeignVolumes.listHiddenPaths(task, resolver).forEach(path -> hidePath(root, path));
     addPrivateDirectories(root);
     for (HostPath exposed : settings.getExposedPathsList()) {
-      if (HostPaths.hasGainedLink(exposed)) {
+      Path path = Path.of(exposed.getPath());
+      HiddenPathResolver.HiddenPath resolved = resolver.resolvePath(path);
+      if (resolved.isUnresponsive()) {
+        hidePath(root, resolved);
+        continue;
+      } else if (!resolved.path().equals(path) || !Files.exists(path)) {
         logger.warn(
-            "task {} does not get the exposed path {}, which has gained a symbolic link",
+            "task {} does not get the exposed path {}, which is absent or has gained a symbolic link",
             task.getId(),
-            exposed.getPath());
+            path);
         continue;
       }
-      Path path = Path.of(exposed.getPath());
       hideUnsearchableAncestor(root, path);
       root.addHostPath(path, path, exposed.getReadOnly() || unpacksForContainer());
     }
@@ -139,7 +143,7 @@ public final class HostSandbox implements Sandbox {
   private void hidePath(RootFileSystem root, HiddenPathResolver.HiddenPath hidden) {
     if (hidden.isUnresponsive()) {
       logger.warn(
-          "task {} gets no access to {}, which holds a path to hide and does not respond",
+          "task {} gets no access to {}, which holds a path to hide or expose, and does not respond",
           task.getId(),
           hidden.path());
       root.denyDirectory(hidden.path());

@@ -9,11 +9,13 @@ import com.google.common.base.Splitter;
 import dev.tiller.worker.supervisor.TaskContext;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import dev.tiller.worker.wire.ExecSettings;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +36,37 @@ final class TaskEnvironmentTest {
     Process shell = new ProcessBuilder("/bin/sh", "-c", script).redirectErrorStream(true).start();
 
     assertThat(shell.getInputStream()).hasContent("\nsecret\n");
+  }
+
+  @Test
+  void everyVariableOfBashKeepsTheJobsValue() throws Exception {
+    String names = Programs.runProgram(List.of("env", "-i", "bash", "-c", "compgen -v"));
+    assertThat(names.lines()).contains("UID", "RANDOM");
+
+    for (String name : names.lines().filter(name -> !name.equals("PATH")).toList()) {
+      String script = createEnvironment(name, "1234").createScript(List.of("printenv", name));
+
+      assertThat(Programs.runProgram(List.of("bash", "--posix", "-c", script)))
+          .as(name)
+          .isEqualTo("1234");
+    }
+  }
+
+  @Test
+  void failedExecOfBashIsNoStart(@TempDir Path directory) throws Exception {
+    Path program = Files.writeString(directory.resolve("program"), "#!/absent\n");
+    Files.setAttribute(program, "unix:mode", 0755);
+    String script = createEnvironment("A", "").createLaunchScript(List.of("" + program));
+    Path input = Files.writeString(directory.resolve("input"), script);
+
+    Process shell =
+        new ProcessBuilder("bash", "-c", "exec -a /bin/sh bash -s")
+            .redirectInput(input.toFile())
+            .start();
+
+    assertThat(shell.getInputStream().read()).isEqualTo('\n');
+    assertThat(LaunchShell.waitForExec(shell.pid())).contains(false);
+    assertThat(shell.waitFor()).isNotZero();
   }
 
   @Test
