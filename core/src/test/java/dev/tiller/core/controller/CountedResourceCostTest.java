@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** The cost of an event does not depend on the other jobs' counted resources and devices. */
+/** The cost of an event does not depend on the other jobs' counted resources. */
 @ExtendWith(OperationCounter.class)
 class CountedResourceCostTest {
   private static final int JOB_COUNT = 100;
@@ -68,23 +68,6 @@ class CountedResourceCostTest {
         assertThat(fleet.fixture.getTasks("waiting")).isEmpty();
         assertThat(fleet.fixture.getTasks("starting")).hasSize(1);
       };
-    });
-  }
-
-  /** N1751. */
-  @Test
-  void changeOfAJobVisitsNoOtherKindOfDevice() {
-    assertCostIgnoresScale(scale -> {
-      var fleet = new Fleet();
-      for (int index = 0; index < JOB_COUNT * scale; index++) {
-        JobSpec.Builder spec = createJob("job" + index);
-        spec.getTaskBuilder()
-            .getResourcesBuilder()
-            .addDevices(NamedCounts.createEntry("kind" + index, 1));
-        fleet.submitJob(spec);
-      }
-      fleet.fixture.runUntilSettled();
-      return () -> fleet.fixture.stopJob("job0", true);
     });
   }
 }

@@ -14,6 +14,9 @@ final class Registrations {
   /** Permits adding any task's request without overflow. */
   private static final int MAX_CAPACITY = 1 << 30;
 
+  /** That of a DNS name. A gang's launch repeats the address for each task and port. */
+  private static final int MAX_ADDRESS_BYTES = 255;
+
   private static final int PORT_LIMIT = 1 << 16;
 
   private Registrations() {}
@@ -34,6 +37,9 @@ final class Registrations {
     }
     if (info.getSerializedSize() > MAX_INFO_BYTES) {
       return "the worker's attributes exceed %d bytes".formatted(MAX_INFO_BYTES);
+    }
+    if (info.getAddressBytes().size() > MAX_ADDRESS_BYTES) {
+      return "the worker's address exceeds %d bytes".formatted(MAX_ADDRESS_BYTES);
     }
     if (!isWithin(info.getCpuMillis(), MAX_CAPACITY)
         || !isWithin(info.getMemoryMib(), MAX_CAPACITY)) {
