@@ -18,7 +18,7 @@ The queue decides only turns. `JobEdit` checks each start against the state, so 
 ## Costs and gaps
 
 - A job that needs two units keeps one idle while a service holds the rest for ever. I did not build an expiry like that of reserved workers.
-- Each change of the free units visits every waiting job of every resource. That was not measured with thousands of them.
+- Each change of the free units visited every waiting job of every resource, which [stalled the leader](bug-N1749-seat-queue-is-quadratic.md) until 0.5.0.
 - The sum is derived. Unlike the choice of a device, a start does not recount it, so damage to it in memory could admit too many tasks until the scrubber repairs it.
 - No preemption. The victim search is by worker, and a victim for a seat may be anywhere.
 - I expected a service that holds every seat to finish a rollout with `max_surge`. It waits, as it does [without a spare worker](bug-N452-surge-without-spare-worker.md).

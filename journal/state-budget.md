@@ -24,8 +24,8 @@ A job pays for all its slots on admission, and a system job for every worker, so
 The true worst case of a slot is about 2.2 kB: eight live tasks and a failure text of 512 characters. Charging that would refuse the
 fleet of 1.5 million tasks that runs in 955 MiB. A slot is charged 448 bytes, which covers a task, its successor and an earlier end.
 If every slot of a full budget failed with the longest text, the state would take about twice its charge, which fits the heap but not a reload.
-Likewise a job pays for the versions that it has and not for a full history. Stops and scale-downs are exempt instead; their versions
-share everything large with their predecessors.
+Until 0.4.0 a job also paid only for the versions that it had. Stops and scale-downs were exempt instead, in the belief that their versions
+share everything large with their predecessors. See [below](#no-exemptions).
 
 ## Other records that users can grow
 
@@ -50,3 +50,28 @@ share everything large with their predecessors.
 The last row showed two errors: an element takes 56 bytes and was charged 48, and the idempotency records were outside any
 byte limit. Both are corrected. In the last two rows the three servers, of 1 GiB each, refused further jobs with 409, restarted
 after SIGKILL, and accepted a purge.
+
+## No exemptions
+
+The exemption of stops and scale-downs let them [copy a job's tags without limit](bug-N1747-scale-downs-exhaust-heap.md).
+
+| Option | Verdict |
+|---|---|
+| Share the missing fields, and keep the exemption | The next new field repeats the bug, and the charge would still count six copies |
+| A reserve beyond the budget for small changes | A cluster that is far over its budget must still purge, and new jobs are small changes too |
+| Throw in `ProposedState.commitTransaction` | A pass that throws quarantines its job, so one unforeseen byte would stop the replacement of tasks |
+| Charge a part unless the preceding version has it | Deleting B from A, B, A leaves two objects with one charge, and a revert pays again |
+| **Charge each distinct value of a part once, and the history in advance** | The charge does not depend on the order of writes, and what cannot be refused adds 0 |
+
+So `Admission` has one rule for every command: refuse it if the charge rises and ends above the budget. A worker batch is many changes, which are admitted singly.
+The leader's own steps either ask the same function (launches, new workers, undo sets), use the slots' allowance, or were paid for at admission (placements, automatic reverts).
+
+Sharing in the heap alone would have left a snapshot with six copies of what is charged once, and a fetch holds a snapshot's bytes. So snapshots refer to an earlier version's part too.
+
+My first version failed the property test in two ways, both in steps of the leader:
+
+- A scale-up filled low slots while high ones were still stopping, so the job had more slots than it was charged for. It is now charged up to its highest slot.
+- An automatic revert during a restart has a new revision and can be reverted again. Two reverts are now paid in advance.
+
+Two kinds of growth can still pass the budget. A known worker's registration is also its renewal, so its attributes may grow to their limit of 32 KiB.
+And the allowance for slots' texts is tested once for each write, which can exceed it by one write.
