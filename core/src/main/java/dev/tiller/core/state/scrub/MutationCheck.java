@@ -33,7 +33,8 @@ public final class MutationCheck {
         }
       };
 
-  private final Map<Object, List<@Nullable Object>> contentsByObject = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, List<@Nullable Object>> contentsByObject =
+      new IdentityHashMap<>();
   private long sequence;
   private int stateCount;
 
