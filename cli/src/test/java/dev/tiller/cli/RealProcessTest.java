@@ -120,6 +120,57 @@ class RealProcessTest {
         .containsSubsequence("task.placed", "task.stopped", "job.completed");
   }
 
+  /** N1966. */
+  @Test
+  void parameterReplacesTheDefaultOfASecretOrAnEnvFile() throws Exception {
+    cli.runSuccessfully("secret", "put", "database", "production");
+    Path file =
+        Files.writeString(
+            directory.resolve("defaults.yaml"),
+            """
+            name: defaults
+            type: batch
+            command: [sh, -c, 'echo $A $B $C $D']
+            parameters: {optional: [A, B, C, D]}
+            secrets: {A: database, C: database}
+            files: [{path: defaults.env, env: true, content: "B=production\\nD=production"}]
+            """);
+    cli.runSuccessfully("job", "run", file);
+
+    String child =
+        cli.readJson("job", "dispatch", "--wait", "defaults", "A=staging", "B=staging")
+            .get("name")
+            .asString();
+
+    assertThat(cli.runSuccessfully("task", "logs", "--follow", child))
+        .isEqualTo("staging staging production production\n");
+  }
+
+  /** N1962. */
+  @Test
+  void restartOfFailedJobsBySelectorBeginsWithTheirDependencies() throws Exception {
+    cli.runSuccessfully("secret", "put", "exit-status", "1");
+    var jobs = new StringBuilder();
+    for (int index = 0; index < 8; index++) {
+      jobs.append(
+          """
+          ---
+          {name: chain-%d, type: batch, labels: {chain: c}, restart: {attempts: 1}, depends_on: [%s],
+           command: [sh, -c, 'exit $STATUS'], secrets: {STATUS: exit-status}}
+          """
+              .formatted(index, index == 7 ? "" : "chain-" + (index + 1)));
+    }
+    Path file = Files.writeString(directory.resolve("chain.yaml"), jobs);
+    assertThat(cli.runCommand("job", "run", "--wait", file).exitCode()).isOne();
+    cli.runSuccessfully("secret", "put", "exit-status", "0");
+
+    cli.runSuccessfully("job", "restart", "--failed", "--wait", "--selector=chain=c");
+
+    assertThat(cli.readJson("job", "list", "--selector=chain=c").findValuesAsString("status"))
+        .hasSize(8)
+        .containsOnly("completed");
+  }
+
   @Test
   void systemJobRunsOnEveryWorker() throws Exception {
     cli.runSuccessfully(

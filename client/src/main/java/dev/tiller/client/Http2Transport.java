@@ -1,5 +1,7 @@
 package dev.tiller.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -45,6 +47,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +188,7 @@ final class Http2Transport implements Transport {
       headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     }
     if (idempotencyKey != null) {
-      headers.add(ApiHeaders.IDEMPOTENCY_KEY, idempotencyKey);
+      headers.add(ApiHeaders.IDEMPOTENCY_KEY, encodeKey(idempotencyKey));
     }
     if (request.write) {
       String readings = clocks.formatReadings(System.nanoTime(), listener.getTimeoutMillis());
@@ -200,9 +203,16 @@ final class Http2Transport implements Transport {
     }
     String predecessorKey = request.getPredecessorKey();
     if (predecessorKey != null) {
-      headers.add(ApiHeaders.PREDECESSOR, predecessorKey);
+      headers.add(ApiHeaders.PREDECESSOR, encodeKey(predecessorKey));
     }
     return headers;
+  }
+
+  /** A header has one byte for each character, so Netty would send "?" for all above U+00FF. */
+  private static String encodeKey(String key) {
+    return key.chars().allMatch(character -> character <= 0xff)
+        ? key
+        : UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString();
   }
 
   /** Ready once the server's settings arrive, so no request is sent to a server that never ran. */

@@ -257,7 +257,11 @@ public final class JobCommands {
             onlyFailed ? JobCommands::hasFailedBatchWork : JobCommands::isLongRunning,
             client);
     var summary = new DeploySummary(targets.size());
-    List<JobChange> changes = changeJobs(targets, createRequest, client, summary);
+    List<JobChange> changes = new ArrayList<>();
+    for (List<Target> stage :
+        onlyFailed ? DependencyStages.listStages(targets, client) : List.of(targets)) {
+      changes.addAll(changeJobs(stage, createRequest, client, summary));
+    }
     output.printResult(changes, () -> JobViews.renderChanges(changes));
     return wait.waitForChanges(client, changes, summary);
   }

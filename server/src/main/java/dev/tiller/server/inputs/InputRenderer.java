@@ -47,12 +47,16 @@ final class InputRenderer {
 
   /**
    * @param digest equal for equal inputs
+   * @param restartDigest the same, without the JWTs and the files that restart no task
+   * @param restartsForJobs a file that restarts its task lists a job
    * @param awaitsKey a secret could not be decrypted, which a key file can mend at any time
    * @param secretsUpdatedAtMs the latest change of a secret that the inputs name
    */
   record Rendering(
       TaskInputs inputs,
       HashCode digest,
+      HashCode restartDigest,
+      boolean restartsForJobs,
       Sources sources,
       boolean awaitsKey,
       long secretsUpdatedAtMs) {}
@@ -103,14 +107,14 @@ final class InputRenderer {
       if (file.hasIdentity()) {
         run.addPart("identity " + file.getPath(), () -> run.addIdentity(file, identity));
       } else {
-        run.addPart("template " + file.getPath(), () -> run.addFile(file));
+        run.addBudgetedPart("template " + file.getPath(), () -> run.addFile(file));
       }
     }
     for (SecretVariable variable : task.getSecretsList()) {
-      run.addPart("variable " + variable.getName(), () -> run.addVariable(variable));
+      run.addBudgetedPart("variable " + variable.getName(), () -> run.addVariable(variable));
     }
     if (!task.getRegistrySecret().isEmpty()) {
-      run.addPart("registry_secret", () -> run.addRegistryAuth(task.getRegistrySecret()));
+      run.addBudgetedPart("registry_secret", () -> run.addRegistryAuth(task.getRegistrySecret()));
     }
   }
 
@@ -140,12 +144,17 @@ final class InputRenderer {
     private final TaskInputs.Builder inputs = TaskInputs.newBuilder();
     private final Hasher digest = Hashing.sha256().newHasher();
     private final long exportShareBytes;
+    private final boolean small;
+    private final Hasher restartDigest = Hashing.sha256().newHasher();
+    private boolean hasExceededBudget;
+    private boolean restartsForJobs;
     private boolean listsExports;
     private boolean awaitsKey;
     private long secretsUpdatedAtMs;
 
     Run(ClusterState state, String namespace, boolean small, long nowNanos, long exportShareBytes) {
       this.exportShareBytes = exportShareBytes;
+      this.small = small;
       this.state = state;
       this.namespace = namespace;
       this.nowNanos = nowNanos;
@@ -156,16 +165,27 @@ final class InputRenderer {
     }
 
     boolean isExceeded() {
-      return outputBudget.isExceeded() || secretBudget.isExceeded();
+      return hasExceededBudget;
     }
 
+    void addBudgetedPart(String description, Runnable adder) {
+      hasExceededBudget |= outputBudget.isExceeded();
+      if (!(small && hasExceededBudget)
+          && !outputBudget.isExceeded()
+          && !secretBudget.isExceeded()) {
+        addPart(description, adder);
+      }
+    }
+
+    /** A part that fails leaves the others, so that a running task still gets their updates. */
     void addPart(String description, Runnable adder) {
+      long outputBytes = outputBudget.getByteCount();
       try {
-        if (!isExceeded()) {
-          adder.run();
-        }
+        adder.run();
       } catch (IllegalArgumentException failure) {
         inputs.setError(description + ": " + failure.getMessage());
+        hasExceededBudget |= outputBudget.isExceeded() || secretBudget.isExceeded();
+        outputBudget.discardOutput(outputBytes);
       }
     }
 
@@ -244,6 +264,10 @@ final class InputRenderer {
       }
       HashCode hash = hashContent(content);
       digest.putUnencodedChars(file.getPath()).putBytes(hash.asBytes());
+      if (restarts) {
+        restartDigest.putUnencodedChars(file.getPath()).putBytes(hash.asBytes());
+        restartsForJobs |= !template.getServiceNames().isEmpty();
+      }
       inputs.addFiles(
           file.toBuilder()
               .setContentBytes(contentsByHash.asMap().computeIfAbsent(hash, _ -> content)));
@@ -284,7 +308,9 @@ final class InputRenderer {
 
     void addVariable(SecretVariable variable) {
       ByteString value = readSecret(variable.getSecretName(), outputBudget);
-      digest.putUnencodedChars(variable.getName()).putBytes(hashContent(value).asBytes());
+      byte[] hash = hashContent(value).asBytes();
+      digest.putUnencodedChars(variable.getName()).putBytes(hash);
+      restartDigest.putBytes(hash);
       inputs.addEnv(Variable.newBuilder().setName(variable.getName()).setValueBytes(value));
     }
 
@@ -299,12 +325,19 @@ final class InputRenderer {
 
     Rendering buildRendering() {
       if (isExceeded()) {
-        inputs.clearFiles().clearEnv().clearRegistryAuth().clearSecretValues().clearIdentityStamp();
-      } else {
-        templateSecrets.values().forEach(inputs::addSecretValuesBytes);
+        // Only a task that starts needs these, and none can.
+        inputs.clearEnv();
       }
+      templateSecrets.values().forEach(inputs::addSecretValuesBytes);
       digest.putUnencodedChars(inputs.getError());
-      return new Rendering(inputs.build(), digest.hash(), sources, awaitsKey, secretsUpdatedAtMs);
+      return new Rendering(
+          inputs.build(),
+          digest.hash(),
+          restartDigest.hash(),
+          restartsForJobs,
+          sources,
+          awaitsKey,
+          secretsUpdatedAtMs);
     }
 
     private ByteString readSecret(String name, RenderBudget budget) {

@@ -78,8 +78,8 @@ final class InputSubscriptions {
     int[] sourceHashes = {};
     int byteCount;
     boolean awaitsKey;
-    @Nullable HashCode digest;
-    // The job's version when digest last changed.
+    @Nullable HashCode restartDigest;
+    // The job's version when restartDigest last changed.
     long changeVersion;
     // Those whose inputs may have changed, the longest waiting first.
     final SequencedSet<Subscription> outdated = new LinkedHashSet<>(0);
@@ -367,9 +367,13 @@ final class InputSubscriptions {
         group.byteCount = rendering.inputs().getSerializedSize();
         group.awaitsKey = rendering.awaitsKey();
         JobState job = state.findJob(group.revision.jobName());
-        if (job != null && !rendering.digest().equals(group.digest)) {
-          group.digest = rendering.digest();
-          group.changeVersion = job.record().getVersion();
+        if (job != null && !rendering.restartDigest().equals(group.restartDigest)) {
+          // A first rendering has seen no change, but secrets tell the time of theirs.
+          group.changeVersion =
+              group.restartDigest == null && !rendering.restartsForJobs()
+                  ? findVersionAt(job, rendering.secretsUpdatedAtMs())
+                  : job.record().getVersion();
+          group.restartDigest = rendering.restartDigest();
         }
       }
       (small ? smallQueue : largeQueue)
@@ -377,6 +381,14 @@ final class InputSubscriptions {
               group.namespace, rendering == null ? InputRenderer.SMALL_BYTES : group.byteCount);
     }
     return rendering;
+  }
+
+  private static long findVersionAt(JobState job, long wallMillis) {
+    return job.versions().stream()
+        .filter(version -> version.getCreatedAtMs() < wallMillis)
+        .mapToLong(JobVersion::getVersion)
+        .max()
+        .orElse(0);
   }
 
   private void queueSubscription(Subscription subscription) {

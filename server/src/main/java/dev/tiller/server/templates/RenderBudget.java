@@ -30,6 +30,19 @@ public final class RenderBudget {
     }
   }
 
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /**
+   * Frees the bytes beyond {@code retainedBytes}, of output that was discarded. Their work still
+   * counts, so that few files can be discarded.
+   */
+  public void discardOutput(long retainedBytes) {
+    stepCount += (byteCount - retainedBytes) * maxStepCount / maxBytes / 4;
+    byteCount = retainedBytes;
+  }
+
   public boolean isExceeded() {
     return byteCount > maxBytes || stepCount > maxStepCount;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
+import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.server.TestCluster;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -100,6 +101,17 @@ class HttpFramingTest {
       assertThat(isResponseComplete).isTrue();
       assertThat(payload).as("the error code NO_ERROR").containsOnly(0);
     }
+  }
+
+  /** N1967. */
+  @Test
+  void keysThatDifferOnlyBeyondLatin1AreDifferentKeys() {
+    var request = Api.putJob(ApiFixture.defineJob("keys").count(0).build());
+
+    assertThat(cluster.execute(request.withIdempotencyKey("東京")).outcome())
+        .isEqualTo(ChangeOutcome.CREATED);
+    assertThat(cluster.execute(request.withIdempotencyKey("大阪").withPredecessor("東京")).outcome())
+        .isEqualTo(ChangeOutcome.UNCHANGED);
   }
 
   private static String downloadBackup() throws IOException {

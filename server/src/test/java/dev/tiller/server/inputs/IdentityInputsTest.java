@@ -9,6 +9,7 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.RotateSigningKey;
+import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.SigningKey;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -58,6 +59,39 @@ class IdentityInputsTest {
     assertThat(pendingSignatures).hasSize(IdentityScheduler.MAX_SIGNING_COUNT);
     finishSignatures(100);
     assertThat(signed.getContents()).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  /** N1964. */
+  @Test
+  void templateBeyondTheLimitLeavesTheJwtAndTheOtherFiles() {
+    fixture.putSecret("large", "x".repeat(60_000));
+    fixture.putJob(
+        "b",
+        ("'files':[{'path':'a','template':'%s'},{'path':'b.jwt','identity':{'audience':'x'}},"
+                + "{'path':'c','template':'{{secrets.password}}'}]")
+            .formatted("{{secrets.large}}".repeat(20)));
+
+    Connection connection = fixture.subscribeToJob("b");
+    fixture.sendAllInputs();
+
+    assertThat(connection.messages.getLast().getError()).contains("template a");
+    assertThat(listPaths(connection)).containsExactly("b.jwt", "c");
+  }
+
+  /** N1960: that version decides whether a restart that has failed is repeated. */
+  @Test
+  void renewalOfAJwtIsNoChangeOfTheFilesThatRestartItsTask() {
+    Connection connection = fixture.subscribeToJob("a");
+    fixture.sendAllInputs();
+    Task task = fixture.getTasks("a").getFirst();
+    long changeVersion = fixture.subscriptions.getChangeVersion("a", task);
+    fixture.decideCommand(
+        Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName("a").setCount(2)));
+
+    fixture.advanceBy(6_000);
+
+    assertThat(connection.messages).hasSize(2);
+    assertThat(fixture.subscriptions.getChangeVersion("a", task)).isEqualTo(changeVersion);
   }
 
   @Test

@@ -280,7 +280,11 @@ class InputBoundsTest {
       fixture.sendAllInputs();
       TaskInputs inputs = connection.messages.getFirst();
       assertThat(inputs.getError()).contains("more than 1048576 bytes");
-      assertThat(inputs.getSerializedSize()).isLessThan(200);
+      assertThat(
+              inputs.getFilesList().stream().mapToInt(file -> file.getContentBytes().size()).sum())
+          .isLessThanOrEqualTo(1 << 20);
+      assertThat(inputs.toBuilder().clearFiles().clearSecretValues().build().getSerializedSize())
+          .isLessThan(200);
     }
   }
 

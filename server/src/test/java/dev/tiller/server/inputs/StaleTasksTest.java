@@ -64,6 +64,26 @@ class StaleTasksTest {
     assertThat(needsRestart()).isTrue();
   }
 
+  /** N1960. */
+  @Test
+  void anotherServerRepeatsARevertedRestartOnlyIfTheSecretHasChangedSince() {
+    fixture.restartJob("web");
+    failRollout();
+
+    replaceServer();
+    assertThat(needsRestart()).isFalse();
+
+    fixture.putSecret("key", "corrected");
+    replaceServer();
+    assertThat(needsRestart()).isTrue();
+  }
+
+  private void replaceServer() {
+    fixture.replaceServer();
+    fixture.subscribeToJob("web");
+    fixture.sendAllInputs();
+  }
+
   @Test
   void revertOfAnotherChangeDoesNotCancelTheRestart() {
     fixture.putJob("web", FIELDS + ",'env':{'RELEASE':'2'}");

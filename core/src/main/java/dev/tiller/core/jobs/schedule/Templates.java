@@ -11,6 +11,7 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.SecretVariable;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
@@ -336,8 +337,16 @@ public final class Templates {
     JobSpec.Builder spec = state.unpackSpec(packedSpec).toBuilder();
     TreeMap<String, Variable> environment = new TreeMap<>();
     spec.getTask().getEnvList().forEach(variable -> environment.put(variable.getName(), variable));
-    arguments.forEach(variable -> environment.put(variable.getName(), variable));
-    spec.getTaskBuilder().clearEnv().addAllEnv(environment.values());
+    List<SecretVariable> secrets = new ArrayList<>(spec.getTask().getSecretsList());
+    for (Variable argument : arguments) {
+      environment.put(argument.getName(), argument.toBuilder().setIsArgument(true).build());
+      secrets.removeIf(secret -> secret.getName().equals(argument.getName()));
+    }
+    spec.getTaskBuilder()
+        .clearEnv()
+        .addAllEnv(environment.values())
+        .clearSecrets()
+        .addAllSecrets(secrets);
     return PackedSpec.pack(spec.build());
   }
 

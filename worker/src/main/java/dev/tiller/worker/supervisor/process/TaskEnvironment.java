@@ -122,6 +122,9 @@ public final class TaskEnvironment {
         }
       }
     }
+    task.getTemplate().getEnvList().stream()
+        .filter(Variable::getIsArgument)
+        .forEach(variables::add);
     variables.addAll(command.env());
     return variables;
   }
