@@ -13,6 +13,7 @@ import dev.tiller.core.model.Release.Status;
 import dev.tiller.core.model.ReleaseCommand;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.releases.ReleaseCheck;
 import dev.tiller.core.state.ClusterState;
 import java.util.List;
@@ -255,6 +256,18 @@ class ReleaseProgressTest {
 
     assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
     assertThat(releases.getCommands()).containsEntry("job-001", "v2");
+  }
+
+  /** N1971. */
+  @Test
+  void defaultLimitCoversServicesThatHaveLostTheirTasks() {
+    releases.runApply(createServices(6, "v1"));
+    releases.fleet.reportEnds(fixture.findTasks(_ -> true), StopReason.FAILED);
+    assertThat(fixture.findTasks(_ -> true)).isEmpty();
+
+    releases.startApply(createServices(6, "bad"));
+    fixture.advanceBy(1);
+    assertThat(releases.getCommands().values()).containsOnlyOnce("bad");
   }
 
   private boolean isAsSubmitted(String name) {

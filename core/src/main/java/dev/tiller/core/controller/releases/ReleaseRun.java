@@ -5,6 +5,8 @@ import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Release;
 import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.model.ReleaseChange.Action;
@@ -221,11 +223,23 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
     return false;
   }
 
-  /** By default, a change of a job without tasks is not limited: it makes nothing unavailable. */
+  /** By default, a change of a job that serves nothing is not limited. */
   private boolean isLimited(ReleaseOrBuilder release, ReleaseChange change) {
     JobState job = proposed.getState().findJob(change.getJobName());
     return release.getParameters().getMaxParallelJobs() > 0
-        || (job != null && job.getSummary().getLiveSlotCount() > 0);
+        || (job != null && (job.getSummary().getLiveSlotCount() > 0 || hasLostTasks(job)));
+  }
+
+  /** Such a job serves again once an outage or a hold has ended, with the version that it has. */
+  private static boolean hasLostTasks(JobState job) {
+    if (!job.isVisible() || job.record().getStopped()) {
+      return false;
+    }
+    JobSpec spec = job.getSpec();
+    boolean needsTasks =
+        spec.getType() == JobType.SYSTEM
+            || (spec.getType() == JobType.SERVICE && spec.getCount() > 0);
+    return needsTasks && (job.record().getStableVersion() != 0 || job.slots().size() > 0);
   }
 
   private boolean isBelowLimit(ReleaseEdit edit) {

@@ -80,19 +80,24 @@ final class ReleaseStarts {
   /** Submits one command, so a refusal has had no effect. */
   private static CompletableFuture<ReleaseStart> startRelease(
       Exchange exchange, Function<ClusterState, CheckedStart> checkStart, int maxParallelJobs) {
-    // An earlier attempt of this request may be what fails the check.
-    return exchange
-        .getSubmitter()
-        .awaitPredecessor()
-        .thenCompose(_ -> exchange.prepareWrite(checkStart))
-        .thenApply(ReleaseStarts::requireNoProblem)
-        .thenCompose(start -> submitStart(exchange, start, maxParallelJobs))
-        .exceptionallyCompose(failure ->
-            exchange
-                .getSubmitter()
-                .recoverEarlierResult(0, failure)
-                .thenApply(ProblemException::requireSuccess)
-                .thenApply(result -> renderStart(result, List.of())));
+    CompletableFuture<CheckedStart> checked =
+        exchange
+            .getSubmitter()
+            .awaitPredecessor()
+            .thenCompose(_ -> exchange.prepareWrite(checkStart))
+            .thenApply(ReleaseStarts::requireNoProblem);
+    // An earlier attempt of this request may be what fails the check. A failure of the command is
+    // passed on as it is, because a failed search for that attempt would make it a refusal.
+    return checked
+        .handle((_, _) -> true)
+        .thenCompose(_ ->
+            checked.isCompletedExceptionally()
+                ? exchange
+                    .getSubmitter()
+                    .recoverEarlierResult(0, checked.exceptionNow())
+                    .thenApply(ProblemException::requireSuccess)
+                    .thenApply(result -> renderStart(result, List.of()))
+                : submitStart(exchange, checked.join(), maxParallelJobs));
   }
 
   private static CheckedStart requireNoProblem(CheckedStart start) {

@@ -50,6 +50,7 @@ final class ReleaseUploads {
   private final List<CheckedJob> results = new ArrayList<>();
   private final List<ReleaseCommand.Stage.Builder> stages = new ArrayList<>();
   private int stageBytes;
+  private int storedChangeCount;
 
   private ReleaseUploads(Exchange exchange, UploadRequest request) {
     this.exchange = exchange;
@@ -100,7 +101,21 @@ final class ReleaseUploads {
             Boolean.TRUE.equals(request.listChanges())
                 ? exchange.prepareWrite(state -> listChanges(state, jobs))
                 : CompletableFuture.completedFuture(results))
-        .thenApply(UploadResponse::new);
+        .thenApply(UploadResponse::new)
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(describeFailure(failure)));
+  }
+
+  /** Once a stage is stored, the request has had an effect, so it is not refused. */
+  private Throwable describeFailure(Throwable failure) {
+    if (storedChangeCount == 0) {
+      return failure;
+    }
+    Problem problem = ProblemException.describeFailure(failure);
+    return new ProblemException(
+        problem.status(),
+        "%s; the upload has at least %d of this part's %d changes"
+            .formatted(problem.detail(), storedChangeCount, results.size()),
+        /* outcomeUnknown= */ true);
   }
 
   /** Runs last, so that no request holds the old values while it waits for the log. */
@@ -209,7 +224,11 @@ final class ReleaseUploads {
           ? submitStage(ReleaseCommand.Stage.newBuilder().setChangeSetId(setId), 0)
           : CompletableFuture.completedFuture(true);
     }
-    return submitStage(stages.get(index), index + 1).thenCompose(_ -> submitStages(index + 1));
+    return submitStage(stages.get(index), index + 1)
+        .thenCompose(_ -> {
+          storedChangeCount += stages.get(index).getChangesCount();
+          return submitStages(index + 1);
+        });
   }
 
   private CompletableFuture<?> submitStage(ReleaseCommand.Stage.Builder stage, int itemNumber) {
