@@ -82,6 +82,81 @@ class IncrementalSnapshotTest extends DirectedTest {
     assertThat(readFiles(first).get("base")).hasSize(BASE_FILE_BYTES);
   }
 
+  /** N1620 and N1622. The fetched bytes are parsed from the disk, and stay there. */
+  @Test
+  void fetchedStateIsMappedInPlaceOfTheDeletedParts() {
+    Server server = getFollower();
+    takeSnapshot(server);
+    putJob("small", SMALL_FILE_BYTES);
+    takeSnapshot(server);
+    cluster.runUntilSettled();
+
+    server.getLog().suspendDelivery();
+    cluster.runFor(SECOND / 100);
+    fetchFromLeader(server);
+
+    assertThat(server.getLog().getLoadedSnapshotCount()).isEqualTo(2);
+    assertThat(server.disk.mappedFiles).hasSize(1);
+    assertThat(server.getNode().getLocalState().getContents().chunks)
+        .noneMatch(chunk -> chunk.data().isInHeap());
+    assertThat(readFiles(server.getNode().getLocalState())).isEqualTo(expectedFiles);
+  }
+
+  /** N1620. The server stores the fetched snapshot, but keeps its own state. */
+  @Test
+  void partsThatAFetchHasDeletedAreUnmappedBeforeTheNextSnapshotNeedsTheirSpace() {
+    Server server = getFollower();
+    takeSnapshot(server);
+    putJob("small", SMALL_FILE_BYTES);
+    cluster.runFor(SECOND / 10);
+    fetchFromLeader(server);
+    assertThat(server.getLog().getLoadedSnapshotCount()).isOne();
+    assertThat(server.disk.listFiles(".part")).isEmpty();
+    putJob("small", SMALL_FILE_BYTES);
+    cluster.runFor(SECOND / 10);
+
+    List<Integer> mappedCounts = new ArrayList<>();
+    // The first operation creates the snapshot's own file, and the second its part.
+    server.disk.interruptOperation(2, () -> {
+      mappedCounts.add(server.disk.mappedFiles.size());
+      server.losePower();
+    });
+    server.getLog().requestSnapshot();
+    cluster.runUntil("the snapshot", SECOND, () -> !server.isUp());
+    server.start();
+
+    assertThat(mappedCounts).containsExactly(0);
+  }
+
+  private void fetchFromLeader(Server server) {
+    Server leader = cluster.findLeader();
+    var fetch = server.getLog().fetchSnapshot(leader.id, leader.getLog().getStatus().commitIndex());
+    cluster.runUntil("the fetch", 10 * SECOND, fetch::isDone);
+    cluster.runUntilSettled();
+  }
+
+  /** N1626. */
+  @ParameterizedTest(name = "isForced={0}")
+  @ValueSource(booleans = {false, true})
+  void serverThatBecomesTheSoleVoterMovesItsChunksToTheHeap(boolean isForced) {
+    Server server = cluster.findLeader();
+    takeSnapshot(server);
+
+    if (isForced) {
+      cluster.operator.forceRecovery(List.of(server));
+    } else {
+      for (int count = 0; count < 2; count++) {
+        cluster.operator.removeServer(getFollower());
+        cluster.runFor(2 * SECOND);
+      }
+    }
+    cluster.runFor(5 * SECOND);
+
+    ClusterState state = server.getNode().getLocalState();
+    assertThat(state.getClusterInfo().getMembersList()).hasSize(1);
+    assertThat(state.getContents().chunks).allMatch(chunk -> chunk.data().isInHeap());
+  }
+
   @ParameterizedTest(name = "isLeader={0}")
   @ValueSource(booleans = {false, true})
   void serverWhoseMappedPartIsCorruptedReloadsFromAPeer(boolean isLeader) {

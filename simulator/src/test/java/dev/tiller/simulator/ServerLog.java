@@ -267,16 +267,6 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     SnapshotParser parser = node.createSnapshotParser();
     return new SnapshotParser() {
       @Override
-      public void addBytes(ByteString bytes) throws IOException {
-        parser.addBytes(bytes);
-      }
-
-      @Override
-      public Runnable finishSnapshot() throws IOException {
-        return recordLoad(parser.finishSnapshot());
-      }
-
-      @Override
       public Runnable parseStoredSnapshot(MappedSnapshot stored) throws IOException {
         return recordLoad(parser.parseStoredSnapshot(stored));
       }

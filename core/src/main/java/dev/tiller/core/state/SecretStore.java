@@ -81,6 +81,19 @@ public final class SecretStore implements Iterable<Secret> {
     return secret == null ? 0 : RECORD_BYTES + secret.getSerializedSize();
   }
 
+  /** Returns the charge for the secrets that {@code later} has deleted or replaced. */
+  long chargeReplacedSecrets(SecretStore later) {
+    long[] byteCount = {0};
+    later.secretsByNamespace.forEachChange(
+        secretsByNamespace,
+        (namespace, _, _) ->
+            later
+                .getSecrets(namespace)
+                .forEachChange(
+                    getSecrets(namespace), (_, old, _) -> byteCount[0] += chargeSecret(old)));
+    return byteCount[0];
+  }
+
   public SecretStore replaceSecret(String name, @Nullable Secret secret) {
     Secret old = findSecret(name);
     String namespace = Namespaces.getNamespace(name);

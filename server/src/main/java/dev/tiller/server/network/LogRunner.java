@@ -79,8 +79,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
             LogThread.WRITER,
             LogThread.SEGMENTS,
             LogThread.ALLOCATOR,
-            LogThread.SNAPSHOTS,
-            LogThread.PARSER)) {
+            LogThread.SNAPSHOTS)) {
       String name = "log-" + thread.name().toLowerCase(Locale.ROOT);
       threads.put(thread, new ComponentThread(name, (_, error) -> reportFailure(name, error)));
     }
@@ -166,7 +165,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     return switch (thread) {
       case CONSENSUS -> consensusExecutor;
       case APPLY -> applyExecutor;
-      case WRITER, SEGMENTS, ALLOCATOR, SNAPSHOTS, PARSER ->
+      case WRITER, SEGMENTS, ALLOCATOR, SNAPSHOTS ->
           Objects.requireNonNull(threads.get(thread));
     };
   }

@@ -495,6 +495,7 @@ public final class Replica {
 
   public void handleTimers(long nowNanos) {
     snapshotGate.releaseIfConfirmed();
+    getSnapshotEncoder().unmapIfSoleVoter(applied, context::runInBackground);
     incidents.handleTimers(applied, leadership != null, nowNanos);
     scrubSchedule.startPassIfDue(applied, nowNanos);
     fetcher.handleTimers(appliedIndex, nowNanos);

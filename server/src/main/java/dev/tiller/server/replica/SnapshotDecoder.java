@@ -16,7 +16,6 @@ public final class SnapshotDecoder implements SnapshotParser {
   private final Replica replica;
   private final ListMapper mapper;
   private final Supplier<Optional<LoadedSnapshot>> preloaded;
-  private final SnapshotReader reader;
 
   /** {@code preloaded} may block, and may supply another snapshot than the one to parse. */
   public SnapshotDecoder(
@@ -24,18 +23,6 @@ public final class SnapshotDecoder implements SnapshotParser {
     this.replica = replica;
     this.mapper = mapper;
     this.preloaded = preloaded;
-    reader = new SnapshotReader(mapper);
-  }
-
-  @Override
-  public void addBytes(ByteString bytes) throws IOException {
-    reader.addBytes(bytes);
-  }
-
-  @Override
-  public Runnable finishSnapshot() throws IOException {
-    Snapshot snapshot = reader.finishSnapshot();
-    return () -> replica.installSnapshot(snapshot);
   }
 
   @Override

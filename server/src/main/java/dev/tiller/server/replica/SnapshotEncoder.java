@@ -15,12 +15,14 @@ import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Writes a server's snapshots so that each stores only what the previous one lacks, and owns the
- * mapped files that hold the state's chunks. Confined to the snapshot thread. See
- * journal/snapshot-rounds.md and journal/mapped-content.md.
+ * mapped files that hold the state's chunks. Confined to the snapshot thread, except for the
+ * files, which its lock guards. See journal/snapshot-rounds.md and journal/mapped-content.md.
  */
 final class SnapshotEncoder {
   private static final int MAX_PART_COUNT = 256;
@@ -28,12 +30,20 @@ final class SnapshotEncoder {
   private record Base(List<SnapshotPart> parts, SnapshotCheckpoint checkpoint) {}
 
   private final List<ChunkFile> files = new ArrayList<>();
+  private final AtomicBoolean hasFiles = new AtomicBoolean();
+
+  /** Of the stored snapshot that has the files. */
+  private long mappedIndex;
 
   // Soft, because it retains replaced jobs, for which the state budget reserves no heap.
   private SoftReference<Base> lastWritten = new SoftReference<>(null);
 
-  void adoptLoadedSnapshot(LoadedSnapshot loaded) {
-    files.addAll(loaded.files());
+  /** A fetch has deleted any earlier files, which keep their disk space while they are mapped. */
+  synchronized void adoptLoadedSnapshot(LoadedSnapshot loaded) {
+    closeFiles();
+    lastWritten.clear();
+    loaded.files().forEach(this::addFile);
+    mappedIndex = loaded.stored().getIndex();
     if (loaded.checkpoint() != null) {
       lastWritten = new SoftReference<>(new Base(loaded.stored().parts(), loaded.checkpoint()));
     }
@@ -44,6 +54,10 @@ final class SnapshotEncoder {
 
   void writeSnapshot(Snapshot snapshot, SnapshotOutput output, ListMapper mapper)
       throws IOException {
+    if (output.getReplacedIndex() != mappedIndex) {
+      // The state has not needed the fetched snapshot that has replaced these files.
+      closeFiles();
+    }
     ClusterState state = snapshot.state();
     SnapshotCheckpoint start = selectCheckpoint(state, output.getReusableParts());
     // The checkpoint may be what fails this snapshot.
@@ -62,14 +76,22 @@ final class SnapshotEncoder {
     snapshot.writeLastRound(round.getCheckpoint(), output);
     output.runAfterPublication(() -> {
       lastWritten = new SoftReference<>(new Base(parts, round.getCheckpoint()));
+      mappedIndex = output.getIndex();
       ChunkFile file = hasOtherVoters(state) ? round.moveChunksTo(output.mapNewPart()) : null;
       if (file == null || !reusesParts) {
         closeFiles();
       }
       if (file != null) {
-        files.add(file);
+        addFile(file);
       }
     });
+  }
+
+  /** Moves the chunks to the heap once {@code state} has one voter. Thread-safe; never blocks. */
+  void unmapIfSoleVoter(ClusterState state, Executor executor) {
+    if (hasFiles.get() && countVoters(state) == 1 && hasFiles.compareAndSet(true, false)) {
+      executor.execute(this::closeFiles);
+    }
   }
 
   private SnapshotCheckpoint selectCheckpoint(ClusterState state, List<SnapshotPart> parts) {
@@ -85,10 +107,20 @@ final class SnapshotEncoder {
 
   /** No peer could replace a sole voter's damaged file, so its heap keeps the second copy. */
   private static boolean hasOtherVoters(ClusterState state) {
-    return state.getClusterInfo().getMembersList().stream().filter(Member::getVoter).count() > 1;
+    return countVoters(state) > 1;
   }
 
-  private void closeFiles() {
+  private static long countVoters(ClusterState state) {
+    return state.getClusterInfo().getMembersList().stream().filter(Member::getVoter).count();
+  }
+
+  private synchronized void addFile(ChunkFile file) {
+    files.add(file);
+    hasFiles.set(true);
+  }
+
+  private synchronized void closeFiles() {
+    hasFiles.set(false);
     files.forEach(ChunkFile::close);
     files.clear();
   }

@@ -172,16 +172,18 @@ public final class ReadLane implements AutoCloseable {
 
     /**
      * Blocks until {@code write} completes. Fails after {@code timeout}, or after {@link
-     * RequestLimits#STALL_TIMEOUT} if another read needs this permit.
+     * RequestLimits#STALL_TIMEOUT} if another read needs this permit, or once {@code retention} exceeds its limit.
      */
-    public void awaitWrite(Future<?> write, Duration timeout) throws IOException {
+    public void awaitWrite(Future<?> write, Duration timeout, RetainedStates.Retention retention) throws IOException {
       try {
+        retention.checkLimit();
         if (isWrittenWithin(write, YIELD_MILLIS)) {
           return;
         }
         long startNanos = System.nanoTime();
         yieldProcessor();
         while (!isWrittenWithin(write, STALL_CHECK_MILLIS)) {
+          retention.checkLimit();
           long stallNanos = System.nanoTime() - startNanos;
           if (stallNanos > timeout.toNanos()
               || (stallNanos > RequestLimits.STALL_TIMEOUT.toNanos() && permits.isPermitNeeded())) {

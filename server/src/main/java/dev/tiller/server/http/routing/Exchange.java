@@ -64,6 +64,7 @@ public final class Exchange {
   private final long startNanos = System.nanoTime();
   private @Nullable String entityTag;
   private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
+  private volatile ClusterState permitState = ClusterState.EMPTY;
 
   Exchange(
       Route route,
@@ -270,6 +271,7 @@ public final class Exchange {
 
   /** Lets other reads run. Call it before waiting for anything else than the client. */
   public void releasePermit() {
+    permitState = ClusterState.EMPTY;
     ReadLane.Permit held = permit.getAndSet(null);
     if (held != null) {
       held.release();
@@ -278,6 +280,11 @@ public final class Exchange {
 
   ReadLane.@Nullable Permit getPermit() {
     return permit.get();
+  }
+
+  /** Returns the state that was read under the permit, which the response may refer to. */
+  ClusterState getPermitState() {
+    return permitState;
   }
 
   /** Runs the route's handler, off the event loop if it has a large body to parse. */
@@ -326,7 +333,10 @@ public final class Exchange {
           }
           return runInLane(
               recordCount <= MAX_LOOKUP_RECORD_COUNT ? resources.lookups : resources.scans,
-              () -> reader.apply(state));
+              () -> {
+                permitState = state;
+                return reader.apply(state);
+              });
         },
         eventLoop);
   }

@@ -1,6 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import dev.tiller.server.http.limits.ReadLane;
+import dev.tiller.server.http.limits.RetainedStates.Retention;
 import dev.tiller.server.http.messages.Content;
 import dev.tiller.server.http.messages.StreamedContent;
 import io.vertx.core.buffer.Buffer;
@@ -18,6 +19,7 @@ final class ResponseStream extends OutputStream {
   private final Function<Buffer, CompletableFuture<?>> chunkWriter;
   private final ReadLane.Permit permit;
   private final Duration chunkTimeout;
+  private final Retention retention;
   // One buffer is filled while the other is sent.
   private Buffer chunk = Buffer.buffer();
   private Buffer previousChunk = Buffer.buffer();
@@ -27,7 +29,8 @@ final class ResponseStream extends OutputStream {
   private ResponseStream(
       Function<Buffer, CompletableFuture<?>> chunkWriter,
       ReadLane.Permit permit,
-      Duration chunkTimeout) {
+      Duration chunkTimeout, Retention retention) {
+    this.retention = retention;
     this.chunkWriter = chunkWriter;
     this.permit = permit;
     this.chunkTimeout = chunkTimeout;
@@ -38,11 +41,11 @@ final class ResponseStream extends OutputStream {
       StreamedContent content,
       Function<Buffer, CompletableFuture<?>> chunkWriter,
       ReadLane.Permit permit,
-      Duration chunkTimeout) {
-    var stream = new ResponseStream(chunkWriter, permit, chunkTimeout);
+      Duration chunkTimeout, Retention retention) {
+    var stream = new ResponseStream(chunkWriter, permit, chunkTimeout, retention);
     try {
       content.encoder().writeTo(stream);
-      permit.awaitWrite(stream.previousWrite, chunkTimeout);
+      permit.awaitWrite(stream.previousWrite, chunkTimeout, retention);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -59,7 +62,7 @@ final class ResponseStream extends OutputStream {
     chunk.setBytes(chunkLength, bytes, offset, length);
     chunkLength += length;
     if (chunkLength >= CHUNK_BYTES) {
-      permit.awaitWrite(previousWrite, chunkTimeout);
+      permit.awaitWrite(previousWrite, chunkTimeout, retention);
       previousWrite = chunkWriter.apply(chunk.slice(0, chunkLength));
       Buffer sent = previousChunk;
       previousChunk = chunk;

@@ -10,6 +10,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.admission.PermitPool;
 import dev.tiller.server.admission.RefusedException;
 import dev.tiller.server.config.Timeouts;
@@ -17,6 +18,7 @@ import dev.tiller.server.http.limits.ConnectionShares;
 import dev.tiller.server.http.limits.EventLoopShares;
 import dev.tiller.server.http.limits.ReadLane;
 import dev.tiller.server.http.limits.RequestLimits;
+import dev.tiller.server.http.limits.RetainedStates;
 import dev.tiller.server.http.messages.Caller;
 import dev.tiller.server.http.messages.Content;
 import dev.tiller.server.http.messages.ProblemException;
@@ -65,6 +67,7 @@ public final class Router implements Handler<HttpServerRequest> {
   private final RequestLimits limits;
   private final Authenticator authenticator;
   private final RequestResources resources;
+  private final RetainedStates retainedStates;
   private final ConnectionShares<HttpConnection> connections;
   private final Map<Executor, EventLoopShares> sharesByEventLoop = new ConcurrentHashMap<>();
 
@@ -85,6 +88,7 @@ public final class Router implements Handler<HttpServerRequest> {
     this.limits = limits;
     this.authenticator = new Authenticator(node, limits);
     this.resources = resources;
+    this.retainedStates = new RetainedStates(node::getLocalState, System::nanoTime);
     this.connections =
         new ConnectionShares<>(
             node.getShares(), getMaxConnectionCount(), Responder::closeConnection);
@@ -346,11 +350,13 @@ public final class Router implements Handler<HttpServerRequest> {
       } else if (readPermit == null) {
         return CompletableFuture.completedFuture(streamed.encodeWhole());
       }
-      return CompletableFuture.supplyAsync(() -> streamContent(streamed, readPermit), readPermit);
+      ClusterState state = source.getPermitState();
+      return CompletableFuture.supplyAsync(
+          () -> streamContent(streamed, state, readPermit), readPermit);
     }
 
     /** Runs on a thread of {@code readPermit}. */
-    private Content streamContent(StreamedContent streamed, ReadLane.Permit readPermit) {
+    private Content streamContent(StreamedContent streamed, ClusterState state, ReadLane.Permit readPermit) {
       // HTTP/1.0 has no chunks, so only a length tells the client that a body was cut off.
       Long contentLength = request.version() == HttpVersion.HTTP_1_0 ? streamed.countBytes() : null;
       Function<Buffer, CompletableFuture<?>> chunkWriter =
@@ -359,8 +365,10 @@ public final class Router implements Handler<HttpServerRequest> {
                   .thenComposeAsync(
                       _ -> responder.sendChunk(streamed.mediaType(), contentLength, chunk),
                       eventLoop);
-      return ResponseStream.writeFullChunks(
-          streamed, chunkWriter, readPermit, limits.bodyTimeout());
+      try (var retention = retainedStates.retainState(state)) {
+        return ResponseStream.writeFullChunks(
+            streamed, chunkWriter, readPermit, limits.bodyTimeout(), retention);
+      }
     }
 
     private void sendProblem(Throwable failure) {

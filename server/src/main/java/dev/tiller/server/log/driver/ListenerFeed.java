@@ -126,7 +126,7 @@ final class ListenerFeed {
     drainTask.scheduleRun();
   }
 
-  /** {@code installation} is the result of {@link ReplicatedLog.SnapshotParser#finishSnapshot}. */
+  /** {@code installation} is the result of {@link ReplicatedLog.SnapshotParser#parseStoredSnapshot}. */
   void deliverSnapshot(long index, Runnable installation) {
     if (needsSnapshot(index)) {
       deliveredIndex = index;

@@ -18,8 +18,6 @@ public interface LogEnvironment {
     ALLOCATOR,
     /** Writes, sends, receives and loads snapshots. A task may take seconds. */
     SNAPSHOTS,
-    /** Parses a snapshot while it is being fetched. */
-    PARSER,
     /** Calls the listener. */
     APPLY
   }

@@ -154,14 +154,12 @@ public interface ReplicatedLog {
     SnapshotParser createSnapshotParser();
   }
 
-  /** Parses the body of one snapshot. Its methods throw if that is damaged. */
+  /** Parses the body of one snapshot, on the thread that writes snapshots. */
   interface SnapshotParser {
-    void addBytes(ByteString bytes) throws IOException;
-
-    /** The result replaces the listener's state, in order with its other calls. */
-    Runnable finishSnapshot() throws IOException;
-
-    /** Replaces both other calls, on the thread that writes snapshots. It may keep the mappings. */
+    /**
+     * Throws if the body is damaged, and may keep the mappings. The result replaces the listener's
+     * state, in order with its other calls.
+     */
     Runnable parseStoredSnapshot(MappedSnapshot stored) throws IOException;
   }
 }

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to copy a peer's snapshot to the local disk. Receiving, writing and parsing overlap,
- * each on its own thread.
+ * One attempt to copy a peer's snapshot to the local disk. The state is then loaded from that file,
+ * because the heap has no room for the received bytes beside two states.
  */
 final class SnapshotFetch {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotFetch.class);
@@ -51,7 +51,6 @@ final class SnapshotFetch {
   private boolean isAwaitingChunk;
   private boolean hasLastChunk;
   private boolean isStored;
-  private boolean isParsing;
   private long requestedNanos;
   private int resendCount;
   private long heardNanos;
@@ -61,9 +60,6 @@ final class SnapshotFetch {
   // Confined to the snapshot thread.
   private @Nullable Download download;
   private boolean hasFailed;
-
-  // Confined to the parser thread. Null unless it has accepted every byte so far.
-  private @Nullable SnapshotParser parser;
 
   SnapshotFetch(
       SessionContext context,
@@ -92,23 +88,7 @@ final class SnapshotFetch {
     return offset > 0 && !hasLastChunk;
   }
 
-  /** Returns whether the listener needed the snapshot when its first chunk arrived. */
-  boolean isParsing() {
-    return isParsing;
-  }
-
-  /** Call it on the parser thread, once the snapshot is stored. Returns null after a failure. */
-  @Nullable Runnable finishParsing() {
-    try {
-      return parser == null ? null : parser.finishSnapshot();
-    } catch (IOException _) {
-      return null;
-    } finally {
-      parser = null;
-    }
-  }
-
-  /** Returns whether chunks wait to be written or parsed. */
+  /** Returns whether chunks wait to be written. */
   boolean isReceiving() {
     return pendingChunkCount > 0 && !isStored && !end.isDone();
   }
@@ -142,7 +122,6 @@ final class SnapshotFetch {
       index = chunk.getIndex();
       if (offset == 0) {
         firstChunkNanos = heardNanos;
-        startParsingIfNeeded();
       }
       offset += chunk.getData().size();
       isAwaitingChunk = chunk.getHasNext();
@@ -158,16 +137,8 @@ final class SnapshotFetch {
       logger.info("stopped fetching the snapshot of serverId={}: {}", source.getId(), reason);
       isAwaitingChunk = false;
       context.environment.getExecutor(LogThread.SNAPSHOTS).execute(this::deleteDownload);
-      if (!isStored) {
-        dropParser();
-      }
       end.complete(true);
     }
-  }
-
-  /** Frees the partly built state. */
-  void dropParser() {
-    context.environment.getExecutor(LogThread.PARSER).execute(() -> parser = null);
   }
 
   /** The awaited chunk is queued behind any duplicate or late one, so those restart the timers. */
@@ -185,14 +156,6 @@ final class SnapshotFetch {
     if (hasData) {
       requestedNanos = heardNanos;
       progressNanos = heardNanos;
-    }
-  }
-
-  private void startParsingIfNeeded() {
-    isParsing = context.feed.needsSnapshot(index);
-    if (isParsing) {
-      context.runOnDisk(
-          LogThread.PARSER, () -> parser = context.feed.getListener().createSnapshotParser());
     }
   }
 
@@ -241,8 +204,11 @@ final class SnapshotFetch {
     try {
       Download file = download == null ? context.storage.getSnapshots().beginDownload() : download;
       download = file;
-      ByteString body = file.appendChunk(chunk.getData());
-      context.runOnDisk(LogThread.PARSER, () -> parseChunk(body));
+      file.appendChunk(chunk.getData());
+      context.runOnConsensus(() -> {
+        pendingChunkCount--;
+        requestNextChunk();
+      });
       if (chunk.getIsLast()) {
         SnapshotInfo snapshot = file.publishSnapshot();
         context.runOnConsensus(() -> {
@@ -266,21 +232,6 @@ final class SnapshotFetch {
         abandonFetch(e.toString());
       });
     }
-  }
-
-  private void parseChunk(ByteString body) {
-    try {
-      if (parser != null) {
-        parser.addBytes(body);
-      }
-    } catch (IOException _) {
-      // If the file passes its checksum, loading it from the disk reports this failure.
-      parser = null;
-    }
-    context.runOnConsensus(() -> {
-      pendingChunkCount--;
-      requestNextChunk();
-    });
   }
 
   private void deleteDownload() {

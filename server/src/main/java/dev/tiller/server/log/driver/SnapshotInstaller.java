@@ -156,39 +156,10 @@ final class SnapshotInstaller {
     onStored.accept(snapshot);
     long index = snapshot.getPosition().getIndex();
     if (!context.feed.needsSnapshot(index)) {
-      finished.dropParser();
       finished.getEnd().complete(true);
-    } else if (finished.isParsing()) {
-      finishParsing(finished, index);
     } else {
       startLoad(finished.getEnd());
     }
-  }
-
-  private void finishParsing(SnapshotFetch finished, long index) {
-    AtomicBoolean cancellation = registerLoad();
-    long startNanos = context.readNanos();
-    context.runOnDisk(
-        LogThread.PARSER,
-        () -> {
-          Runnable installation = finished.finishParsing();
-          context.runOnConsensus(() -> {
-            pendingLoadCount--;
-            if (installation == null) {
-              startLoad(finished.getEnd());
-            } else {
-              deliverSnapshot(index, installation, cancellation, startNanos);
-              finished.getEnd().complete(true);
-            }
-          });
-        });
-  }
-
-  /** Returns the cancellation flag of the new load. */
-  private AtomicBoolean registerLoad() {
-    pendingLoadCount++;
-    loadCancellation = new AtomicBoolean();
-    return loadCancellation;
   }
 
   private void deliverSnapshot(
@@ -203,7 +174,9 @@ final class SnapshotInstaller {
   }
 
   private void startLoad(CompletableFuture<Boolean> end) {
-    AtomicBoolean cancellation = registerLoad();
+    pendingLoadCount++;
+    var cancellation = new AtomicBoolean();
+    loadCancellation = cancellation;
     context.runOnDisk(
         LogThread.SNAPSHOTS,
         () -> {

@@ -31,14 +31,6 @@ enum FileHeader {
     return PREFIX_BYTES + payloadBytes + Integer.BYTES;
   }
 
-  /** Returns the size that the header of {@code file} claims, unverified, or -1 if it is short. */
-  static long readSize(Disk.File file) throws IOException {
-    return file.getSize() < PREFIX_BYTES
-        ? -1
-        : computeSize(0)
-            + Integer.toUnsignedLong(file.readBytes(2 * Integer.BYTES, Integer.BYTES).getInt());
-  }
-
   ByteBuffer encodeHeader(byte[] payload) {
     ByteBuffer header = ByteBuffer.allocate(computeSize(payload.length));
     header.putInt(magic).putInt(formatVersion).putInt(payload.length).put(payload);

@@ -29,6 +29,7 @@ public final class SnapshotOutput extends OutputStream {
 
   private final DurableFiles directory;
   private final SnapshotInfo info;
+  private final long replacedIndex;
   private final List<SnapshotPart> reusableParts;
   private final List<SnapshotPart> parts = new ArrayList<>();
   private final TemporaryFile file;
@@ -38,12 +39,22 @@ public final class SnapshotOutput extends OutputStream {
   private int ownOffset;
   private Action afterPublication = () -> {};
 
-  SnapshotOutput(DurableFiles directory, SnapshotInfo info, List<SnapshotPart> reusableParts)
+  SnapshotOutput(DurableFiles directory, SnapshotInfo info, long replacedIndex, List<SnapshotPart> reusableParts)
       throws IOException {
     this.directory = directory;
     this.info = info;
+    this.replacedIndex = replacedIndex;
     this.reusableParts = reusableParts;
     file = directory.createTemporaryFile(Target.SNAPSHOT);
+  }
+
+  public long getIndex() {
+    return info.getPosition().getIndex();
+  }
+
+  /** Returns the index of the stored snapshot, which this one replaces. */
+  public long getReplacedIndex() {
+    return replacedIndex;
   }
 
   /** Returns the parts of the stored snapshot, or an empty list if they cannot be reused. */

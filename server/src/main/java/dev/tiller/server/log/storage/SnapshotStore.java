@@ -41,25 +41,13 @@ public final class SnapshotStore {
   /** A copy of another server's snapshot. Closing it deletes the copy unless it was published. */
   public final class Download implements Closeable {
     private final TemporaryFile file;
-    private long bodyEndOffset;
 
     private Download(TemporaryFile file) {
       this.file = file;
     }
 
-    /** Returns the next bytes of the body, which are unverified until the copy is published. */
-    public ByteString appendChunk(ByteString chunk) throws IOException {
+    public void appendChunk(ByteString chunk) throws IOException {
       chunk.writeTo(file);
-      long headerBytes = FileHeader.readSize(file.getFile());
-      long startOffset = Math.max(headerBytes, bodyEndOffset);
-      // The last bytes so far may be the checksum.
-      long endOffset = file.getFile().getSize() - Integer.BYTES;
-      if (headerBytes < 0 || endOffset <= startOffset) {
-        return ByteString.EMPTY;
-      }
-      bodyEndOffset = endOffset;
-      return UnsafeByteOperations.unsafeWrap(
-          file.getFile().readBytes(startOffset, (int) (endOffset - startOffset)));
     }
 
     /** Verifies the copy, and makes it the latest snapshot. */
@@ -87,7 +75,7 @@ public final class SnapshotStore {
   }
 
   public void writeSnapshot(SnapshotInfo info, SnapshotContent body) throws IOException {
-    var output = new SnapshotOutput(directory, info, listReusableParts());
+    var output = new SnapshotOutput(directory, info, latest.getIndex(), listReusableParts());
     try {
       body.writeTo(output);
       StoredSnapshot snapshot = output.finishBody();

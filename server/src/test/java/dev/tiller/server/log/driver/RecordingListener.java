@@ -108,29 +108,15 @@ final class RecordingListener implements ReplicatedLog.Listener {
   @Override
   public SnapshotParser createSnapshotParser() {
     beforeLoad.run();
-    return new SnapshotParser() {
-      private ByteString body = ByteString.EMPTY;
-
-      @Override
-      public void addBytes(ByteString bytes) {
-        body = body.concat(bytes);
+    return stored -> {
+      ByteString body = ByteString.EMPTY;
+      for (RandomAccessBytes file : stored.files()) {
+        byte[] bytes = new byte[(int) file.getSize()];
+        file.copyTo(0, bytes, bytes.length);
+        file.close();
+        body = body.concat(ByteString.copyFrom(bytes));
       }
-
-      @Override
-      public Runnable finishSnapshot() throws IOException {
-        return readSnapshot(body.newInput());
-      }
-
-      @Override
-      public Runnable parseStoredSnapshot(MappedSnapshot stored) throws IOException {
-        for (RandomAccessBytes file : stored.files()) {
-          byte[] bytes = new byte[(int) file.getSize()];
-          file.copyTo(0, bytes, bytes.length);
-          file.close();
-          addBytes(ByteString.copyFrom(bytes));
-        }
-        return finishSnapshot();
-      }
+      return readSnapshot(body.newInput());
     };
   }
 
