@@ -38,12 +38,8 @@ final class Follower {
     }
     Position previous = request.getPrevious();
     if (!matchesLog(previous)) {
-      long hintIndex = Math.max(log.findLastPossibleMatch(previous), log.getStartIndex());
-      sendResponse(
-          AppendResponse.newBuilder()
-              .setSession(request.getSession())
-              .setRejectionHint(log.getPosition(hintIndex)));
-      isResponseDue = false;
+      sendRejection(
+          request.getSession(), Math.max(log.findLastPossibleMatch(previous), log.getStartIndex()));
       return;
     }
     for (Entry entry : request.getEntriesList()) {
@@ -60,7 +56,10 @@ final class Follower {
     isResponseDue = true;
     session = Math.max(session, offer.getSession());
     long startIndex = offer.getLogStart().getIndex();
-    if (matchesLog(offer.getLogStart())) {
+    if (startIndex < log.getStartIndex()) {
+      // An acknowledgement would make the leader send the entries that the fetched snapshot covers.
+      sendRejection(offer.getSession(), log.getStartIndex());
+    } else if (log.containsPosition(offer.getLogStart())) {
       verifiedIndex = Math.max(verifiedIndex, startIndex);
     } else {
       node.getOutbox().addAction(new Action.FetchSnapshot(leader, startIndex));
@@ -79,6 +78,14 @@ final class Follower {
   /** Entries before the log's start are committed, so every leader has them. */
   private boolean matchesLog(Position position) {
     return position.getIndex() < log.getStartIndex() || log.containsPosition(position);
+  }
+
+  private void sendRejection(long requestSession, long hintIndex) {
+    sendResponse(
+        AppendResponse.newBuilder()
+            .setSession(requestSession)
+            .setRejectionHint(log.getPosition(hintIndex)));
+    isResponseDue = false;
   }
 
   private void sendResponse(AppendResponse.Builder response) {

@@ -167,6 +167,27 @@ class SnapshotTransferTest {
     }
   }
 
+  /** N1628. The entries would take 32 s. */
+  @Test
+  void followerReceivesNoEntriesThatItsFetchedSnapshotCovers() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      Server follower = cluster.getServer(3);
+      follower.stop();
+      cluster.commitValue();
+      cluster.getServer(1).takeSnapshot();
+      for (int count = 0; count < 20; count++) {
+        cluster.commitValue(200_000);
+      }
+      cluster.getServer(1).takeSnapshot();
+      long value = cluster.commitValue();
+      follower.inboundBitsPerSecond = 1_000_000;
+      follower.start();
+
+      assertThat(cluster.runUntil("the value", () -> follower.listener.containsValue(value)))
+          .isLessThan(Duration.ofSeconds(5));
+    }
+  }
+
   @ParameterizedTest(name = "the source has restarted: {0}")
   @ValueSource(booleans = {false, true})
   void removedServerGetsNoSnapshot(boolean restartsSource) throws IOException {
