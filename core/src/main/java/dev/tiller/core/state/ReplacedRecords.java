@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import dev.tiller.core.model.JobVersion;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,10 @@ public final class ReplacedRecords {
   @SuppressWarnings("ReferenceEquality")
   private static long estimateJobBytes(JobState old, @Nullable JobState later) {
     var byteCount = new AtomicLong(RECORD_BYTES);
+    List<JobVersion> keptVersions = later == null ? List.of() : later.versions();
     for (JobVersion version : old.versions()) {
       if (later == null || later.findVersion(version.getVersion()) != version) {
-        byteCount.addAndGet(RECORD_BYTES + 2L * version.getSerializedSize());
+        byteCount.addAndGet(RECORD_BYTES + StateBudget.chargeVersion(version, keptVersions));
       }
     }
     if (later == null) {

@@ -344,6 +344,28 @@ class VolumeIdentityTest {
         cluster.getState(), cluster.getState().findWorker("w0").worker());
   }
 
+  /** N1930. The worker is off from before the deletion of its copy until the volume has moved. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionOfACopySparesTheCurrentOneThatHasReplacedIt(boolean isReplaced) {
+    fleet.runJob(spec);
+    VolumeManifest stale = getManifest(0);
+    fleet.runJob(spec.setCount(0));
+    fixture.registerWorker("w1", 1000, 1);
+    reportVolumes("w1", stale);
+    assertThat(adoptVolume("w1", stale.getId())).isEqualTo(Code.APPLIED);
+    VolumeManifest current =
+        stale.toBuilder().setAdoptionSequence(getVolume().getAdoptionSequence()).build();
+    assertThat(deleteVolume(DeleteVolume.newBuilder().setVolumeId(stale.getId()).setWorkerName("w0")))
+        .isEqualTo(Code.APPLIED);
+    assertThat(listPendingDeletions(fixture)).isEmpty();
+
+    reportVolumes("w0", isReplaced ? current : stale);
+
+    assertThat(listPendingDeletions(fixture)).hasSize(isReplaced ? 0 : 1);
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).hasSize(isReplaced ? 1 : 0);
+  }
+
   /** L20. */
   @Test
   void workerThatMissedHundredsOfDeletionsDeletesEveryVolume() {

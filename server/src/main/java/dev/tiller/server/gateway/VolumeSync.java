@@ -14,6 +14,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.DeferredDeletions;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.PendingDeletions;
@@ -24,7 +25,9 @@ import dev.tiller.protocol.wire.VolumeInventory;
 import dev.tiller.protocol.wire.VolumeManifests;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.JobSpecParser;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -51,6 +54,9 @@ public final class VolumeSync {
 
   private Set<Long> unresponsiveIds = Set.of();
 
+  /** By volume id. Each is sent once, because a worker of 0.4.0 does not store it. */
+  private final Map<Long, Long> sentAdoptionSequences = new HashMap<>();
+
   public VolumeSync(String workerName, long incarnation, Consumer<GatewayMessage> sendToWorker) {
     this.workerName = workerName;
     this.incarnation = incarnation;
@@ -72,6 +78,7 @@ public final class VolumeSync {
             .collect(
                 ImmutableSetMultimap.toImmutableSetMultimap(
                     VolumeManifest::getId, VolumeManifest::getJobName));
+    sentAdoptionSequences.keySet().retainAll(jobNamesById.keySet());
   }
 
   /**
@@ -124,18 +131,24 @@ public final class VolumeSync {
         JobState job = Objects.requireNonNull(state.findJob(manifest.getJobName()));
         // A cluster has no id below feature level 3.
         long clusterId = state.getClusterInfo().getClusterId();
+        long adoptionSequence =
+            FeatureLevels.hasLevel5(state) ? slot.getVolume().getAdoptionSequence() : 0;
         VolumeManifest expected =
             SlotVolumes.createManifest(state, job, slot).toBuilder()
                 .setClusterId(clusterId == 0 ? manifest.getClusterId() : clusterId)
+                .setAdoptionSequence(adoptionSequence)
                 .build();
         boolean isOutdated =
             !manifest.hasSlotIndex()
                 || manifest.getClusterId() != expected.getClusterId()
                 || manifest.getReleaseSequence() != 0
+                || (manifest.getAdoptionSequence() != adoptionSequence
+                    && sentAdoptionSequences.getOrDefault(manifest.getId(), -1L) != adoptionSequence)
                 || manifest.getSlotIndex() != expected.getSlotIndex()
                 || manifest.getNamespaceCreationId() != expected.getNamespaceCreationId();
         if (isOutdated && !Volumes.isReleased(state.getClusterInfo(), slot.getVolume(), manifest)) {
           corrections.addManifests(expected);
+          sentAdoptionSequences.put(manifest.getId(), adoptionSequence);
         }
         differs = SlotVolumes.awaitsReport(state, slot.getVolume(), held);
       }

@@ -72,6 +72,23 @@ class VolumeSyncTest {
     assertThat(listCorrections(MANIFEST.toBuilder().setClusterId(55).build())).isEmpty();
   }
 
+  /** N1930. */
+  @Test
+  void manifestOfAnAdoptedVolumeGetsTheSequenceOfItsAdoption() {
+    transaction.getClusterInfoBuilder().setFeatureLevel(5);
+    var volume = SlotVolume.newBuilder().setId(7).setWorkerName("w").setAdoptionSequence(10);
+    transaction.addJobWrites(
+        JobWrite.newBuilder()
+            .setName("db")
+            .setJob(Job.newBuilder().setPurged(true))
+            .addPutSlots(Slot.newBuilder().setVolume(volume)));
+    VolumeManifest held = MANIFEST.toBuilder().setClusterId(55).build();
+    VolumeManifest expected = held.toBuilder().setAdoptionSequence(10).build();
+
+    assertThat(listCorrections(held)).containsExactly(expected);
+    assertThat(listCorrections(expected)).isEmpty();
+  }
+
   /** N25. */
   @Test
   void inventoryWithoutTheDirectoryEndsItsDeferredDeletion() {

@@ -2,6 +2,7 @@ package dev.tiller.worker.volumes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnknownFieldSet;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeManifest;
@@ -65,6 +66,23 @@ class DiskVolumeStoreTest {
 
     assertThat(prepareVolume(true)).isEqualTo(TaskReport.getDefaultInstance());
     assertThat(readInventory()).extracting(HeldVolume::getManifest).containsExactly(MANIFEST);
+  }
+
+  /** N1930. The unknown field stands for one of a later server. */
+  @Test
+  void launchKeepsTheAdoptionSequenceOfAManifest() {
+    prepareVolume(false);
+    VolumeManifest adopted = MANIFEST.toBuilder().setAdoptionSequence(3).build();
+    UnknownFieldSet unknown =
+        UnknownFieldSet.newBuilder()
+            .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+    useStore(
+        store -> store.writeManifests(List.of(adopted.toBuilder().setUnknownFields(unknown).build())));
+
+    prepareVolume(true);
+
+    assertThat(readInventory()).extracting(HeldVolume::getManifest).containsExactly(adopted);
   }
 
   @Test

@@ -13,6 +13,9 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.PendingDeletions;
 import dev.tiller.core.state.WorkerState;
@@ -50,9 +53,28 @@ public final class VolumeCommands {
     } else if (!isUnclaimed(jobName, command.getWorkerName(), command.getVolumeId())) {
       return createNotFound(command.getVolumeId());
     }
-    edit.deleteDirectory(command.getWorkerName(), command.getVolumeId());
+    if (mayBeCopyOfSlotVolume(command)) {
+      // The current copy may be moved there first, so the worker's next report decides.
+      edit.forgetDirectory(command.getWorkerName(), command.getVolumeId());
+      edit.deferDeletions(command.getWorkerName(), List.of(command.getVolumeId()));
+    } else {
+      edit.deleteDirectory(command.getWorkerName(), command.getVolumeId());
+    }
     edit.commitWorkers();
     return Results.APPLIED;
+  }
+
+  /** {@code command} names an unclaimed directory. No index finds a slot by its volume's id. */
+  private boolean mayBeCopyOfSlotVolume(DeleteVolume command) {
+    ClusterState state = proposed.getState();
+    JobState job = state.findJob(command.getJobName());
+    WorkerState worker = Objects.requireNonNull(state.findWorker(command.getWorkerName()));
+    VolumeManifest listed =
+        Objects.requireNonNull(Volumes.findUnclaimed(worker.worker(), command.getVolumeId()));
+    return job != null
+        && job.volumes().size() > 0
+        && FeatureLevels.hasLevel5(state)
+        && !ForgottenVolumes.isForeign(state.getClusterInfo(), listed);
   }
 
   private CommandResult deleteSlotVolume(VolumeEdit edit, String jobName, Slot slot) {

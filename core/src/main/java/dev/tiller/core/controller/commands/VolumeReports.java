@@ -10,6 +10,7 @@ import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.VolumeReport;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.PendingDeletions;
@@ -53,6 +54,10 @@ public final class VolumeReports {
     Slot slot = slotVolumes.findSlot(manifest);
     if (slot != null) {
       confirmVolume(held, slot.getIndex());
+    } else if (edit.isDeletionDeferred(worker.info().getName(), manifest.getId())
+        && isCurrentCopy(manifest)) {
+      edit.forgetDirectory(worker.info().getName(), manifest.getId());
+      edit.addUnclaimed(worker.info().getName(), manifest);
     } else if (!ForgottenVolumes.isForeign(state.getClusterInfo(), manifest)
         && edit.isDeletionDeferred(worker.info().getName(), manifest.getId())) {
       edit.deleteDirectory(worker.info().getName(), manifest.getId());
@@ -61,6 +66,16 @@ public final class VolumeReports {
         && !(ForgottenVolumes.isRecoverable(state, manifest) && tryRecoverVolume(manifest))) {
       edit.addUnclaimed(worker.info().getName(), manifest);
     }
+  }
+
+  /** Returns whether the directory may have been moved here from the worker of its slot. */
+  private boolean isCurrentCopy(VolumeManifest manifest) {
+    Slot slot = edit.findSlot(manifest.getJobName(), manifest.getSlotIndex());
+    return FeatureLevels.hasLevel5(state)
+        && slot != null
+        && slot.getVolume().getId() == manifest.getId()
+        && manifest.getReleaseSequence() == 0
+        && manifest.getAdoptionSequence() == slot.getVolume().getAdoptionSequence();
   }
 
   private void confirmVolume(HeldVolume held, int index) {

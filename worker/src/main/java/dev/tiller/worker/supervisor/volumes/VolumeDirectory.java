@@ -102,6 +102,7 @@ public record VolumeDirectory(Path path, String jobName, long id) {
                 keepsClusterId && file != null
                     ? file.getManifest().getClusterId()
                     : launch.getClusterId())
+            .setAdoptionSequence(file == null ? 0 : file.getManifest().getAdoptionSequence())
             .setSlotIndex(launch.getSlotIndex())
             .setNamespaceCreationId(launch.getNamespaceCreationId())
             .setPerWorker(launch.getJobType() == JobType.SYSTEM)
