@@ -13,4 +13,4 @@ If the reported manifest is that of the slot's current copy, the deletion is can
 carried out by id, so it also removes a directory with that id that is put there before the worker connects.
 
 **Test.** `VolumeIdentityTest.deletionOfACopySparesTheCurrentOneThatHasReplacedIt`, `VolumeSyncTest.manifestOfAnAdoptedVolumeGetsTheSequenceOfItsAdoption` and
-`DiskVolumeStoreTest.launchKeepsTheAdoptionSequenceOfAManifest` failed before the fix.
+`DiskVolumeStoreTest.launchKeepsTheAdoptionSequenceOfAManifest` failed before the fix. On real processes, 0.4.0 deletes the volume, and this version lists it as unclaimed.

@@ -20,6 +20,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2HeadersFrame;
 import java.io.ByteArrayOutputStream;
@@ -31,6 +33,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code tiller cluster backup} through a proxy that ends a truncated response normally. */
 class BackupCommandTest {
   @TempDir Path directory;
+
+  /** So many responses are reset after their first byte. */
+  private final AtomicInteger remainingResetCount = new AtomicInteger();
 
   /** The end marker has 5 bytes. */
   @ParameterizedTest
@@ -59,6 +65,19 @@ class BackupCommandTest {
       assertThat(result.stderr()).contains("truncated");
       assertThat(file).doesNotExist();
     }
+  }
+
+  @Test
+  void downloadThatTheServerClosesIsRepeated() throws Exception {
+    var snapshot = new ByteArrayOutputStream();
+    new Snapshot(createStateWithFiles(1, 1_000), 1).writeTo(snapshot);
+    Path file = directory.resolve("backup");
+    remainingResetCount.set(2);
+
+    Cli.Result result = runBackup(file, snapshot.toByteArray());
+
+    assertThat(result.stderr()).contains("Repeating the download");
+    assertThat(file).hasBinaryContent(snapshot.toByteArray());
   }
 
   /** N1623. */
@@ -137,7 +156,7 @@ class BackupCommandTest {
     }
   }
 
-  private static final class Responder extends SimpleChannelInboundHandler<Http2HeadersFrame> {
+  private final class Responder extends SimpleChannelInboundHandler<Http2HeadersFrame> {
     private final byte[] body;
 
     Responder(byte[] body) {
@@ -150,6 +169,17 @@ class BackupCommandTest {
           context.write(
               new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("200"))
                   .stream(request.stream()));
+      if (request.headers().path().toString().endsWith("/backup")
+          && remainingResetCount.getAndDecrement() > 0) {
+        var _ =
+            context.writeAndFlush(
+                new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(body, 0, 1))
+                    .stream(request.stream()));
+        var _ =
+            context.writeAndFlush(
+                new DefaultHttp2ResetFrame(Http2Error.INTERNAL_ERROR).stream(request.stream()));
+        return;
+      }
       var _ =
           context.writeAndFlush(
               new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(body), true)

@@ -117,10 +117,12 @@ class IncrementalSnapshotTest extends DirectedTest {
 
     List<Integer> mappedCounts = new ArrayList<>();
     // The first operation creates the snapshot's own file, and the second its part.
-    server.disk.interruptOperation(2, () -> {
-      mappedCounts.add(server.disk.mappedFiles.size());
-      server.losePower();
-    });
+    server.disk.interruptOperation(
+        2,
+        () -> {
+          mappedCounts.add(server.disk.mappedFiles.size());
+          server.losePower();
+        });
     server.getLog().requestSnapshot();
     cluster.runUntil("the snapshot", SECOND, () -> !server.isUp());
     server.start();

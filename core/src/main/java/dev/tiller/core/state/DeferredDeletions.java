@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * The deleted volumes that their worker's record cannot list, because the worker was removed, the
- * list is full, or a slot may have another copy with the same id. The worker is told to delete one when it reports it.
+ * list is full, or a slot may have another copy with the same id. The worker is told to delete one
+ * when it reports it.
  */
 public final class DeferredDeletions {
   /** The workers whose ids changed least recently are dropped beyond this size. */

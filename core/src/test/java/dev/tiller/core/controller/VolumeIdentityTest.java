@@ -356,7 +356,8 @@ class VolumeIdentityTest {
     assertThat(adoptVolume("w1", stale.getId())).isEqualTo(Code.APPLIED);
     VolumeManifest current =
         stale.toBuilder().setAdoptionSequence(getVolume().getAdoptionSequence()).build();
-    assertThat(deleteVolume(DeleteVolume.newBuilder().setVolumeId(stale.getId()).setWorkerName("w0")))
+    assertThat(
+            deleteVolume(DeleteVolume.newBuilder().setVolumeId(stale.getId()).setWorkerName("w0")))
         .isEqualTo(Code.APPLIED);
     assertThat(listPendingDeletions(fixture)).isEmpty();
 

@@ -143,7 +143,8 @@ public final class VolumeSync {
                 || manifest.getClusterId() != expected.getClusterId()
                 || manifest.getReleaseSequence() != 0
                 || (manifest.getAdoptionSequence() != adoptionSequence
-                    && sentAdoptionSequences.getOrDefault(manifest.getId(), -1L) != adoptionSequence)
+                    && sentAdoptionSequences.getOrDefault(manifest.getId(), -1L)
+                        != adoptionSequence)
                 || manifest.getSlotIndex() != expected.getSlotIndex()
                 || manifest.getNamespaceCreationId() != expected.getNamespaceCreationId();
         if (isOutdated && !Volumes.isReleased(state.getClusterInfo(), slot.getVolume(), manifest)) {

@@ -75,11 +75,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     Executor eventLoop = mesh.getExecutor();
     consensusExecutor = task -> eventLoop.execute(() -> runGuarded(task));
     for (LogThread thread :
-        List.of(
-            LogThread.WRITER,
-            LogThread.SEGMENTS,
-            LogThread.ALLOCATOR,
-            LogThread.SNAPSHOTS)) {
+        List.of(LogThread.WRITER, LogThread.SEGMENTS, LogThread.ALLOCATOR, LogThread.SNAPSHOTS)) {
       String name = "log-" + thread.name().toLowerCase(Locale.ROOT);
       threads.put(thread, new ComponentThread(name, (_, error) -> reportFailure(name, error)));
     }
@@ -165,8 +161,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     return switch (thread) {
       case CONSENSUS -> consensusExecutor;
       case APPLY -> applyExecutor;
-      case WRITER, SEGMENTS, ALLOCATOR, SNAPSHOTS ->
-          Objects.requireNonNull(threads.get(thread));
+      case WRITER, SEGMENTS, ALLOCATOR, SNAPSHOTS -> Objects.requireNonNull(threads.get(thread));
     };
   }
 

@@ -1,10 +1,8 @@
 package dev.tiller.server.replica;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.core.state.collections.ListMapper;
 import dev.tiller.core.state.snapshot.Snapshot;
-import dev.tiller.core.state.snapshot.SnapshotReader;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.storage.MappedSnapshot;
 import java.io.IOException;

@@ -21,8 +21,8 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Writes a server's snapshots so that each stores only what the previous one lacks, and owns the
- * mapped files that hold the state's chunks. Confined to the snapshot thread, except for the
- * files, which its lock guards. See journal/snapshot-rounds.md and journal/mapped-content.md.
+ * mapped files that hold the state's chunks. Confined to the snapshot thread, except for the files,
+ * which its lock guards. See journal/snapshot-rounds.md and journal/mapped-content.md.
  */
 final class SnapshotEncoder {
   private static final int MAX_PART_COUNT = 256;

@@ -77,8 +77,8 @@ class DiskVolumeStoreTest {
         UnknownFieldSet.newBuilder()
             .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
             .build();
-    useStore(
-        store -> store.writeManifests(List.of(adopted.toBuilder().setUnknownFields(unknown).build())));
+    useStore(store ->
+        store.writeManifests(List.of(adopted.toBuilder().setUnknownFields(unknown).build())));
 
     prepareVolume(true);
 

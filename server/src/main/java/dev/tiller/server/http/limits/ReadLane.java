@@ -172,9 +172,11 @@ public final class ReadLane implements AutoCloseable {
 
     /**
      * Blocks until {@code write} completes. Fails after {@code timeout}, or after {@link
-     * RequestLimits#STALL_TIMEOUT} if another read needs this permit, or once {@code retention} exceeds its limit.
+     * RequestLimits#STALL_TIMEOUT} if another read needs this permit, or once {@code retention}
+     * exceeds its limit.
      */
-    public void awaitWrite(Future<?> write, Duration timeout, RetainedStates.Retention retention) throws IOException {
+    public void awaitWrite(Future<?> write, Duration timeout, RetainedStates.Retention retention)
+        throws IOException {
       try {
         retention.checkLimit();
         if (isWrittenWithin(write, YIELD_MILLIS)) {

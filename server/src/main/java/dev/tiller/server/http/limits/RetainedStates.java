@@ -46,7 +46,8 @@ public final class RetainedStates {
     }
     comparedState = current;
     if (!retentions.contains(retention)) {
-      retention.startBytes = replacedBytes - ReplacedRecords.estimateBytes(retention.state, current);
+      retention.startBytes =
+          replacedBytes - ReplacedRecords.estimateBytes(retention.state, current);
       retentions.add(retention);
       retentions.sort(Comparator.comparingLong(listed -> -listed.state.getSequence()));
     }

@@ -29,7 +29,8 @@ final class ResponseStream extends OutputStream {
   private ResponseStream(
       Function<Buffer, CompletableFuture<?>> chunkWriter,
       ReadLane.Permit permit,
-      Duration chunkTimeout, Retention retention) {
+      Duration chunkTimeout,
+      Retention retention) {
     this.retention = retention;
     this.chunkWriter = chunkWriter;
     this.permit = permit;
@@ -41,7 +42,8 @@ final class ResponseStream extends OutputStream {
       StreamedContent content,
       Function<Buffer, CompletableFuture<?>> chunkWriter,
       ReadLane.Permit permit,
-      Duration chunkTimeout, Retention retention) {
+      Duration chunkTimeout,
+      Retention retention) {
     var stream = new ResponseStream(chunkWriter, permit, chunkTimeout, retention);
     try {
       content.encoder().writeTo(stream);

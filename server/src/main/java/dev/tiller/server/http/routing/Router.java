@@ -356,7 +356,8 @@ public final class Router implements Handler<HttpServerRequest> {
     }
 
     /** Runs on a thread of {@code readPermit}. */
-    private Content streamContent(StreamedContent streamed, ClusterState state, ReadLane.Permit readPermit) {
+    private Content streamContent(
+        StreamedContent streamed, ClusterState state, ReadLane.Permit readPermit) {
       // HTTP/1.0 has no chunks, so only a length tells the client that a body was cut off.
       Long contentLength = request.version() == HttpVersion.HTTP_1_0 ? streamed.countBytes() : null;
       Function<Buffer, CompletableFuture<?>> chunkWriter =

@@ -126,7 +126,9 @@ final class ListenerFeed {
     drainTask.scheduleRun();
   }
 
-  /** {@code installation} is the result of {@link ReplicatedLog.SnapshotParser#parseStoredSnapshot}. */
+  /**
+   * {@code installation} is the result of {@link ReplicatedLog.SnapshotParser#parseStoredSnapshot}.
+   */
   void deliverSnapshot(long index, Runnable installation) {
     if (needsSnapshot(index)) {
       deliveredIndex = index;

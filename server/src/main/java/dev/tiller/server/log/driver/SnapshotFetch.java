@@ -2,12 +2,10 @@ package dev.tiller.server.log.driver;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.log.driver.LogEnvironment.LogThread;
-import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.log.model.PeerFrame;
 import dev.tiller.server.log.model.SnapshotChunk;
 import dev.tiller.server.log.model.SnapshotRequest;

@@ -39,7 +39,11 @@ public final class SnapshotOutput extends OutputStream {
   private int ownOffset;
   private Action afterPublication = () -> {};
 
-  SnapshotOutput(DurableFiles directory, SnapshotInfo info, long replacedIndex, List<SnapshotPart> reusableParts)
+  SnapshotOutput(
+      DurableFiles directory,
+      SnapshotInfo info,
+      long replacedIndex,
+      List<SnapshotPart> reusableParts)
       throws IOException {
     this.directory = directory;
     this.info = info;

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.RandomAccessBytes;
 import dev.tiller.server.log.driver.ReplicatedLog.SnapshotParser;
-import dev.tiller.server.log.storage.MappedSnapshot;
 import dev.tiller.server.log.storage.SnapshotContent;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
