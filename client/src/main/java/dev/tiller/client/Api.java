@@ -103,6 +103,7 @@ public final class Api {
           "/v1/audit",
           "/v1/secrets",
           "/v1/volumes",
+          "/v1/workers/{name}/metrics",
           "/metrics");
 
   private Api() {}

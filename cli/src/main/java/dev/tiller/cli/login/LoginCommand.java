@@ -127,9 +127,12 @@ public final class LoginCommand implements Callable<Integer> {
     Output.printProgress(
         "Enter the code %s at %s".formatted(challenge.userCode(), challenge.url()));
     LoginResult result;
+    long intervalSeconds = Math.max(1, requireNonNull(challenge.intervalSeconds()));
     do {
-      Thread.sleep(Duration.ofSeconds(Math.max(1, requireNonNull(challenge.intervalSeconds()))));
+      Thread.sleep(Duration.ofSeconds(intervalSeconds));
       result = finishLogin(client, challenge.request());
+      // RFC 8628, section 3.5.
+      intervalSeconds += Boolean.TRUE.equals(result.slowDown()) ? 5 : 0;
     } while (result.secret() == null);
     return result;
   }

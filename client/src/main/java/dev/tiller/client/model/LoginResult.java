@@ -2,5 +2,10 @@ package dev.tiller.client.model;
 
 import org.jspecify.annotations.Nullable;
 
-/** Both values are absent while the person has not finished the device flow. */
-public record LoginResult(@Nullable TokenInfo token, @Nullable String secret) {}
+/**
+ * {@code token} and {@code secret} are absent while the person has not finished the device flow.
+ *
+ * @param slowDown true if the provider asks to add 5 s to the interval between polls
+ */
+public record LoginResult(
+    @Nullable TokenInfo token, @Nullable String secret, @Nullable Boolean slowDown) {}

@@ -21,13 +21,15 @@ import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.GeneralException;
 import com.nimbusds.oauth2.sdk.ParseException;
-import com.nimbusds.oauth2.sdk.Request;
 import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
 import com.nimbusds.oauth2.sdk.TokenResponse;
 import com.nimbusds.oauth2.sdk.as.AuthorizationServerMetadata;
+import com.nimbusds.oauth2.sdk.auth.ClientAuthentication;
+import com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
 import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationGrantError;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationRequest;
@@ -40,6 +42,7 @@ import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
@@ -54,6 +57,7 @@ import dev.tiller.client.model.LoginRequest;
 import dev.tiller.core.model.IdentityProvider;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -65,6 +69,15 @@ import tools.jackson.databind.JsonNode;
 public final class OidcClient {
   private static final int TIMEOUT_MILLIS = 4000;
   private static final int MAX_KEY_SET_BYTES = 256 << 10;
+
+  /** Limits the reads of the key set that JWTs with unknown keys cause. */
+  private static final int KEY_SET_INTERVAL_MILLIS = 1000;
+
+  /**
+   * @param claims null while the person has not finished the device flow
+   * @param slowsDown the provider asks for a longer interval between polls
+   */
+  public record Redemption(@Nullable JsonNode claims, boolean slowsDown) {}
 
   private final IdentityProvider provider;
   private final AuthorizationServerMetadata metadata;
@@ -93,6 +106,7 @@ public final class OidcClient {
                 requireEndpoint("jwks_uri", metadata.getJWKSetURI()).toURL(),
                 new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
             .refreshAheadCache(false)
+            .rateLimited(KEY_SET_INTERVAL_MILLIS)
             .build();
     keySelector = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys);
   }
@@ -161,17 +175,17 @@ public final class OidcClient {
     if (metadata.getDeviceAuthorizationEndpointURI() == null) {
       throw new LoginException("the provider does not offer the device flow");
     }
-    var request =
-        (clientSecret == null
-                ? new DeviceAuthorizationRequest.Builder(getClientId())
-                : new DeviceAuthorizationRequest.Builder(authenticateClient(clientSecret)))
-            .endpointURI(
-                requireEndpoint(
-                    "device_authorization_endpoint", metadata.getDeviceAuthorizationEndpointURI()))
-            .scope(createScope())
-            .build();
+    CodeVerifier verifier =
+        isListed(metadata.getCodeChallengeMethods(), CodeChallengeMethod.S256)
+            ? new CodeVerifier()
+            : null;
     try {
-      var response = DeviceAuthorizationResponse.parse(sendRequest(request.toHTTPRequest()));
+      // Dex reads only the body, and other providers take only the method that the client has.
+      boolean usesBody = isSupported(ClientAuthenticationMethod.CLIENT_SECRET_POST);
+      var response = requestDeviceCode(clientSecret, usesBody, verifier);
+      if (!response.indicatesSuccess() && clientSecret != null && usesBody) {
+        response = requestDeviceCode(clientSecret, /* usesBody= */ false, verifier);
+      }
       if (!response.indicatesSuccess()) {
         throw createRefusal(response.toErrorResponse().getErrorObject());
       }
@@ -187,7 +201,7 @@ public final class OidcClient {
               null,
               device.getDeviceCode().getValue(),
               null,
-              null,
+              verifier == null ? null : verifier.getValue(),
               null,
               null));
     } catch (ParseException invalid) {
@@ -195,12 +209,55 @@ public final class OidcClient {
     }
   }
 
-  private ClientSecretBasic authenticateClient(String clientSecret) throws LoginException {
-    return new ClientSecretBasic(getClientId(), new Secret(clientSecret));
+  private DeviceAuthorizationResponse requestDeviceCode(
+      @Nullable String clientSecret, boolean usesBody, @Nullable CodeVerifier verifier)
+      throws IOException, LoginException, ParseException {
+    DeviceAuthorizationRequest.Builder request =
+        (clientSecret == null
+                ? new DeviceAuthorizationRequest.Builder(getClientId())
+                : new DeviceAuthorizationRequest.Builder(
+                    authenticateClient(clientSecret, usesBody)))
+            .endpointURI(
+                requireEndpoint(
+                    "device_authorization_endpoint", metadata.getDeviceAuthorizationEndpointURI()))
+            .scope(createScope());
+    if (clientSecret != null && !isSupported(ClientAuthenticationMethod.CLIENT_SECRET_POST)) {
+      request.customParameter("client_id", getClientId().getValue());
+    }
+    if (verifier != null) {
+      request
+          .customParameter(
+              "code_challenge",
+              CodeChallenge.compute(CodeChallengeMethod.S256, verifier).getValue())
+          .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue());
+    }
+    HTTPResponse response = sendRequest(request.build().toHTTPRequest());
+    if (response.getStatusCode() != HTTPResponse.SC_OK) {
+      return DeviceAuthorizationResponse.parse(response);
+    }
+    var body = response.getBodyAsJSONObject();
+    // Google has the name of an earlier draft.
+    body.putIfAbsent("verification_uri", body.remove("verification_url"));
+    return DeviceAuthorizationSuccessResponse.parse(body);
+  }
+
+  private boolean isSupported(ClientAuthenticationMethod method) {
+    return isListed(metadata.getTokenEndpointAuthMethods(), method);
+  }
+
+  private static <T> boolean isListed(@Nullable List<T> values, T value) {
+    return values != null && values.contains(value);
+  }
+
+  private ClientAuthentication authenticateClient(String clientSecret, boolean usesBody)
+      throws LoginException {
+    return usesBody
+        ? new ClientSecretPost(getClientId(), new Secret(clientSecret))
+        : new ClientSecretBasic(getClientId(), new Secret(clientSecret));
   }
 
   /** Returns the claims of the ID token that the provider gives for {@code code}. */
-  public @Nullable JsonNode redeemCode(
+  public Redemption redeemCode(
       String code,
       URI redirectUri,
       String codeVerifier,
@@ -210,34 +267,45 @@ public final class OidcClient {
     var grant =
         new AuthorizationCodeGrant(
             new AuthorizationCode(code), redirectUri, new CodeVerifier(codeVerifier));
-    return redeemGrant(grant, new Nonce(nonce), clientSecret);
+    return redeemGrant(grant, new Nonce(nonce), null, clientSecret);
   }
 
-  /** The same for the device flow. Returns null while the person has not finished. */
-  public @Nullable JsonNode redeemDeviceCode(String deviceCode, @Nullable String clientSecret)
+  /** The same for the device flow. */
+  public Redemption redeemDeviceCode(
+      String deviceCode, @Nullable String codeVerifier, @Nullable String clientSecret)
       throws IOException, LoginException {
-    return redeemGrant(new DeviceCodeGrant(new DeviceCode(deviceCode)), null, clientSecret);
+    return redeemGrant(
+        new DeviceCodeGrant(new DeviceCode(deviceCode)), null, codeVerifier, clientSecret);
   }
 
-  private @Nullable JsonNode redeemGrant(
-      AuthorizationGrant grant, @Nullable Nonce nonce, @Nullable String clientSecret)
+  private Redemption redeemGrant(
+      AuthorizationGrant grant,
+      @Nullable Nonce nonce,
+      @Nullable String deviceCodeVerifier,
+      @Nullable String clientSecret)
       throws IOException, LoginException {
     URI endpoint = requireEndpoint("token_endpoint", metadata.getTokenEndpointURI());
-    Request request =
+    boolean usesBody =
+        isSupported(ClientAuthenticationMethod.CLIENT_SECRET_POST)
+            && !isSupported(ClientAuthenticationMethod.CLIENT_SECRET_BASIC);
+    TokenRequest.Builder request =
         clientSecret == null
-            ? new TokenRequest.Builder(endpoint, getClientId(), grant).build()
-            : new TokenRequest.Builder(endpoint, authenticateClient(clientSecret), grant).build();
+            ? new TokenRequest.Builder(endpoint, getClientId(), grant)
+            : new TokenRequest.Builder(endpoint, authenticateClient(clientSecret, usesBody), grant);
+    if (deviceCodeVerifier != null) {
+      request.customParameter("code_verifier", deviceCodeVerifier);
+    }
     TokenResponse response;
     try {
-      response = OIDCTokenResponseParser.parse(sendRequest(request.toHTTPRequest()));
+      response = OIDCTokenResponseParser.parse(sendRequest(request.build().toHTTPRequest()));
     } catch (ParseException invalid) {
       throw new IOException("its response is invalid: " + invalid.getMessage(), invalid);
     }
     if (!response.indicatesSuccess()) {
       ErrorObject error = response.toErrorResponse().getErrorObject();
-      if (DeviceAuthorizationGrantError.AUTHORIZATION_PENDING.equals(error)
-          || DeviceAuthorizationGrantError.SLOW_DOWN.equals(error)) {
-        return null;
+      boolean slowsDown = DeviceAuthorizationGrantError.SLOW_DOWN.equals(error);
+      if (slowsDown || DeviceAuthorizationGrantError.AUTHORIZATION_PENDING.equals(error)) {
+        return new Redemption(null, slowsDown);
       }
       throw createRefusal(error);
     }
@@ -246,7 +314,9 @@ public final class OidcClient {
       throw new LoginException("the provider has sent no ID token");
     }
     var validator = new IDTokenValidator(metadata.getIssuer(), getClientId(), keySelector, null);
-    return runVerification(() -> validator.validate(idToken, nonce).toJWTClaimsSet());
+    return new Redemption(
+        runVerification(() -> validator.validate(idToken, nonce).toJWTClaimsSet()),
+        /* slowsDown= */ false);
   }
 
   /** Returns the claims of a JWT that a program has got from the provider by itself. */
@@ -275,8 +345,9 @@ public final class OidcClient {
       throws IOException, LoginException {
     try {
       return ApiJson.MAPPER.readTree(verification.run().toString());
-    } catch (RateLimitReachedException unknownKey) {
-      throw new LoginException("the JWT is refused: its key is not among the provider's");
+    } catch (RateLimitReachedException tooSoon) {
+      throw new IOException(
+          "the JWT's key is not known yet, and its keys were just read; try again", tooSoon);
     } catch (KeySourceException unavailable) {
       throw new IOException(unavailable.getMessage(), unavailable);
     } catch (BadJOSEException | JOSEException | ParseException | java.text.ParseException invalid) {

@@ -46,6 +46,9 @@ class UsageApiTest {
           .doesNotHaveDuplicates();
       assertThat(api.sendRequest("GET", "/v1/discovery/prometheus/workers", null).body())
           .isEqualTo("[]");
+      // N1777: discovery passes its namespace on to each target.
+      assertThat(api.sendRequest("GET", "/v1/workers/w0/metrics?namespace=*", null).body())
+          .contains("older than 0.4.0");
       var start = ExecRequest.openTerminal(List.of("sh"), new ExecRequest.Terminal(24, 80));
       assertThatExceptionOfType(TillerException.class)
           .isThrownBy(

@@ -117,20 +117,21 @@ public final class LoginEndpoints {
     return callProvider(
         request.provider(),
         (provider, client, secret) -> {
-          JsonNode claims = readClaims(request, client, secret);
+          OidcClient.Redemption redemption = readClaims(request, client, secret);
+          JsonNode claims = redemption.claims();
           return claims == null
-              ? new LoginResult(null, null)
+              ? new LoginResult(null, null, redemption.slowsDown() ? true : null)
               : issueToken(provider, claims, request).join();
         });
   }
 
-  private static @Nullable JsonNode readClaims(
+  private static OidcClient.Redemption readClaims(
       LoginRequest request, OidcClient client, @Nullable String clientSecret)
       throws IOException, LoginException {
     if (request.jwt() != null) {
-      return client.verifyJwt(request.jwt());
+      return new OidcClient.Redemption(client.verifyJwt(request.jwt()), /* slowsDown= */ false);
     } else if (request.deviceCode() != null) {
-      return client.redeemDeviceCode(request.deviceCode(), clientSecret);
+      return client.redeemDeviceCode(request.deviceCode(), request.codeVerifier(), clientSecret);
     }
     return client.redeemCode(
         Fields.requirePresent("code", request.code()),
@@ -182,7 +183,7 @@ public final class LoginEndpoints {
             .setTokenName(token.getName()));
     return node.submitCommand(command.build())
         .thenApply(ProblemException::requireSuccess)
-        .thenApply(_ -> new LoginResult(TokenGrants.renderToken(token.build()), secret));
+        .thenApply(_ -> new LoginResult(TokenGrants.renderToken(token.build()), secret, null));
   }
 
   /** Runs {@code call} on a virtual thread, with the provider of a state that is current. */
