@@ -58,17 +58,13 @@ public final class Gateway {
         new CoalescedTask(dispatcher, () -> stateDispatcher.dispatchState(latestState));
   }
 
+  /** On the thread of the worker's shard, first handles what exceeds the bound of its inbox. */
   public void onMessage(WorkerConnection connection, WorkerMessage message) {
     getShard(connection.getWorkerName()).onMessage(connection, message);
   }
 
   public void onClosed(WorkerConnection connection) {
     getShard(connection.getWorkerName()).onClosed(connection);
-  }
-
-  /** Returns the executor that handles the messages of {@code workerName}. */
-  public Executor getExecutor(String workerName) {
-    return getShard(workerName).getExecutor();
   }
 
   public void setState(ClusterState state) {

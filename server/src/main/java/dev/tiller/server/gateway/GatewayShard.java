@@ -62,7 +62,7 @@ final class GatewayShard {
   private final TokenBucket inboxPacer;
   private final IgnoredRenewals ignoredRenewals;
   private final HeardDatacenters heardDatacenters;
-  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final Inbox inbox;
   private final Queue<WorkerChange> changes = new ConcurrentLinkedQueue<>();
   private final DeferredChanges deferredChanges = new DeferredChanges();
   private final Map<WorkerConnection, Session> sessions = new LinkedHashMap<>();
@@ -94,6 +94,7 @@ final class GatewayShard {
     this.serverId = serverId;
     this.executor = executor;
     this.host = host;
+    this.inbox = new Inbox(executor);
     this.batches =
         new BatchSender(serverId, shardCount, host, executor, () -> latestState, this::sendGrants);
     this.disconnections = new Disconnections(batches);
@@ -107,30 +108,27 @@ final class GatewayShard {
   }
 
   void onMessage(WorkerConnection connection, WorkerMessage message) {
-    queueEvent(() -> handleMessage(connection, message));
+    inbox.addMessage(message, () -> handleMessage(connection, message));
+    scheduleDrain();
   }
 
   void onClosed(WorkerConnection connection) {
-    queueEvent(() -> closeSession(connection));
+    inbox.addEvent(() -> closeSession(connection));
+    scheduleDrain();
   }
 
-  private void queueEvent(Runnable event) {
-    inbox.add(event);
+  private void scheduleDrain() {
     if (inboxPacer.tryAcquire(host.readNanos())) {
       drainTask.scheduleRun();
     }
   }
 
   private void drainInbox() {
-    for (int count = 0; count < EVENTS_PER_DRAIN; count++) {
-      Runnable event = inbox.poll();
-      if (event == null) {
-        announceAwaitedState();
-        return;
-      }
-      event.run();
+    if (inbox.runEvents(EVENTS_PER_DRAIN)) {
+      drainTask.scheduleRun();
+    } else {
+      announceAwaitedState();
     }
-    drainTask.scheduleRun();
   }
 
   /** The shard reads {@code newState} at its next push, message or tick. */
@@ -161,10 +159,6 @@ final class GatewayShard {
 
   void handleTimers() {
     tickTask.scheduleRun();
-  }
-
-  Executor getExecutor() {
-    return executor;
   }
 
   int getPrimaryWorkerCount() {
@@ -509,7 +503,7 @@ final class GatewayShard {
   private void handleTick() {
     pushAssignments();
     long tickNanos = host.readNanos();
-    inbox.add(() -> probes.reportTimeouts(view.serving(), tickNanos));
+    inbox.addEvent(() -> probes.reportTimeouts(view.serving(), tickNanos));
     drainInbox();
     long nowNanos = host.readNanos();
     deferredChanges.sendLateChanges(
@@ -527,6 +521,13 @@ final class GatewayShard {
     scannedNanos = nowNanos;
     // Workers were not silent while this server was paused or out of service.
     boolean trustworthy = view.serving() && elapsedNanos < 2 * SCAN_INTERVAL_NANOS;
+    // Nor is a worker silent whose renewal waits in the inbox.
+    inbox.addEvent(() -> scanSessions(trustworthy && view.serving(), nowNanos));
+    drainInbox();
+  }
+
+  /** Every message that arrived before {@code nowNanos} has been handled. */
+  private void scanSessions(boolean trustworthy, long nowNanos) {
     disconnections.reportClosedPrimaries(nowNanos);
     for (Session session : sessions.values()) {
       if (!index.containsSession(session)) {

@@ -72,6 +72,11 @@ public final class InputService {
     this.timerTask = new CoalescedTask(executor, this::queueChanges);
   }
 
+  /** Returns the executor in which the requests wait. */
+  public Executor getExecutor() {
+    return executor;
+  }
+
   public void onRequest(InputConnection connection, InputRequest request) {
     if (request.hasDownloads()) {
       executor.execute(() -> {

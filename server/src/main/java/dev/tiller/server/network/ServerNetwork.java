@@ -56,7 +56,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
         Limits.WORKER,
         new WorkerListener(
             node,
-            node.getGateway()::getExecutor,
+            inputs.getExecutor(),
             new CertificateIssuer(trust::getAuthorities, node),
             trust,
             workerConnections,

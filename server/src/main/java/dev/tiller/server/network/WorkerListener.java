@@ -19,13 +19,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Admits connections to the worker port, and passes each to the gateway under its proven name. */
 record WorkerListener(
     ServerNode node,
-    Function<String, Executor> shardExecutorByWorkerName,
+    Executor inputExecutor,
     CertificateIssuer issuer,
     WorkerTrust trust,
     WorkerConnections connections,
@@ -56,7 +55,7 @@ record WorkerListener(
       implements ConnectionHandler, WorkerConnection, InputConnection, LimitedConnection {
     private final Connection connection;
     private final WorkerAuthorization authorization;
-    private final BacklogLimit backlog;
+    private final BacklogLimit inputBacklog;
 
     /** Set by the first authorized frame, so that a revoked key displaces no connection. */
     private boolean admitted;
@@ -70,8 +69,8 @@ record WorkerListener(
 
     WorkerHandler(String workerName, Connection connection) {
       this.connection = connection;
-      this.backlog =
-          new BacklogLimit(shardExecutorByWorkerName.apply(workerName), MAX_BACKLOG_BYTES);
+      this.inputBacklog =
+          new BacklogLimit(inputExecutor, MAX_BACKLOG_BYTES);
       this.authorization =
           new WorkerAuthorization(
               workerName, Objects.requireNonNull(connection.getPeerCertificate()));
@@ -178,10 +177,10 @@ record WorkerListener(
     }
 
     private void handleMessage(WorkerMessage message, int frameBytes) throws IOException {
-      // A log chunk never waits for the gateway.
-      if (!message.hasLogChunk() && !backlog.tryAdmit(frameBytes)) {
+      // The gateway bounds its own inbox, and the other messages do not queue up.
+      if (message.hasInputRequest() && !inputBacklog.tryAdmit(frameBytes)) {
         throw new IOException(
-            "more than %d bytes wait for the gateway".formatted(MAX_BACKLOG_BYTES));
+            "more than %d bytes of input requests wait for their thread".formatted(MAX_BACKLOG_BYTES));
       }
       if (message.hasStandby() || message.hasRenew()) {
         standby = message.hasStandby();

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayTest implements GatewayHost {
   private record Connection(String getWorkerName, Consumer<GatewayMessage> receiver)
@@ -128,6 +130,49 @@ class GatewayTest implements GatewayHost {
     assertThat(reportCounts.getSum()).isEqualTo(30_000);
     assertThat(reportCounts.getMax())
         .isEqualTo(BatchWeights.MAX_BATCH_WEIGHT / BatchWeights.REPORT_WEIGHT);
+  }
+
+  /** The executor runs no task, as on an event loop that reads many sockets. */
+  @Test
+  void readingThreadHandlesTheMessagesThatExceedTheInbox() {
+    Connection connection = connectWorker(0);
+    WorkerMessage registration = createRegistration(0).build();
+    sentMessages.clear();
+
+    for (int count = 0; count < 100_000; count++) {
+      gateway.onMessage(connection, registration);
+    }
+
+    assertThat(100_000 - sentMessages.size()).isBetween(1_000, (4 << 20) / 256);
+    runTasks();
+    assertThat(sentMessages.size()).isEqualTo(100_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workerWhoseRenewalWaitsInTheInboxIsNotSilent(boolean renews) {
+    gateway.setView(new Gateway.View(true, List.of(), List.of()));
+    Connection connection = connectWorker(0);
+    Connection busy = connectWorker(1);
+    WorkerMessage.Builder renewal =
+        WorkerMessage.newBuilder().setRenew(Renew.newBuilder().setRequestId(1));
+    sendMessage(connection, renewal);
+    for (int second = 0; second < 5; second++) {
+      nowNanos += 1_000_000_000;
+      runTasks();
+    }
+
+    for (int count = 0; count < 5_000; count++) {
+      gateway.onMessage(busy, createRegistration(1).build());
+    }
+    if (renews) {
+      gateway.onMessage(connection, renewal.build());
+    }
+    nowNanos += 1_000_000_000;
+    runTasks();
+
+    assertThat(batches.stream().mapToInt(WorkerBatch::getDisconnectionsCount).sum())
+        .isEqualTo(renews ? 0 : 1);
   }
 
   @Test
@@ -280,12 +325,15 @@ class GatewayTest implements GatewayHost {
             state, Transaction.newBuilder().addPutWorkers(worker).build(), 1);
     gateway.setState(state);
     var connection = new Connection(info.getName(), sentMessages::add);
-    sendMessage(
-        connection,
-        WorkerMessage.newBuilder()
-            .setRegistration(
-                Registration.newBuilder().setInfo(info).setIncarnation(1).setProtocolLevel(1)));
+    sendMessage(connection, createRegistration(workerId));
     return connection;
+  }
+
+  private WorkerMessage.Builder createRegistration(int workerId) {
+    WorkerInfo info = state.findWorker(workerId).info();
+    return WorkerMessage.newBuilder()
+        .setRegistration(
+            Registration.newBuilder().setInfo(info).setIncarnation(1).setProtocolLevel(1));
   }
 
   private void sendMessage(Connection connection, WorkerMessage.Builder message) {
