@@ -125,7 +125,8 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
     Channel channel = context.channel();
     var candidate = new Connection(channel, peer, certificate, peerLimits);
     if (certificate == null) {
-      // An anonymous peer stays on the handshake loop, where it cannot delay members.
+      // An anonymous peer stays on the handshake loop, where it cannot delay members, and in
+      // the HandshakeLimit.
       var _ =
           channel
               .eventLoop()
@@ -133,6 +134,7 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
       startConnection(candidate);
       return;
     }
+    HandshakeLimit.releaseSocket(channel);
     movingConnection = candidate;
     var _ = channel.deregister().addListener(_ -> moveToDataLoop(channel, candidate));
   }

@@ -6,6 +6,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -149,10 +150,20 @@ public final class Transport implements AutoCloseable {
   public Listener openListener(
       InetSocketAddress address, TlsContext tls, Limits limits, ConnectionHandler.Factory factory)
       throws IOException {
+    return openListener(address, tls, limits, HandshakeLimit.getDefaultMaxCount(), factory);
+  }
+
+  /** {@code maxPendingCount} limits the sockets whose peers have not shown a certificate. */
+  public Listener openListener(
+      InetSocketAddress address, TlsContext tls, Limits limits, int maxPendingCount, ConnectionHandler.Factory factory)
+      throws IOException {
+    var serverChannel = new EpollServerSocketChannel();
+    serverChannel.pipeline().addFirst(new HandshakeLimit(serverChannel, maxPendingCount, Runnable::run));
+    ChannelFactory<EpollServerSocketChannel> channelFactory = () -> serverChannel;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(handshakeLoops)
-            .channel(EpollServerSocketChannel.class)
+            .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childHandler(

@@ -28,6 +28,7 @@ import dev.tiller.server.http.endpoints.TokenEndpoints;
 import dev.tiller.server.http.endpoints.UsageEndpoints;
 import dev.tiller.server.http.endpoints.VolumeEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
+import dev.tiller.server.http.limits.HandshakeLimitingTransport;
 import dev.tiller.server.http.limits.RequestLimits;
 import dev.tiller.server.http.routing.OpenApiDocument;
 import dev.tiller.server.http.routing.RequestResources;
@@ -84,7 +85,7 @@ public final class HttpApiServer implements AutoCloseable {
       20 * RequestLimits.DEFAULT.requestsInFlight();
 
   private final Vertx vertx =
-      Vertx.vertx(
+      Vertx.builder().withTransport(new HandshakeLimitingTransport(this::executeTlsTask)).with(
           new VertxOptions()
               .setEventLoopPoolSize(THREAD_COUNT)
               .setWorkerPoolSize(1)
@@ -96,7 +97,7 @@ public final class HttpApiServer implements AutoCloseable {
               .setFileSystemOptions(
                   new FileSystemOptions()
                       .setClassPathResolvingEnabled(false)
-                      .setFileCachingEnabled(false)));
+                      .setFileCachingEnabled(false))).build();
   private final RequestResources resources;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final EventEndpoints events;
@@ -262,7 +263,10 @@ public final class HttpApiServer implements AutoCloseable {
             _ ->
                 vertx
                     .createHttpServer(options)
-                    .connectionHandler(router::addConnection)
+                    .connectionHandler(connection -> {
+ HandshakeLimitingTransport.releaseConnection(connection);
+ router.addConnection(connection);
+})
                     .requestHandler(router)
                     .exceptionHandler(
                         failure -> logger.debug("HTTP connection failed: {}", failure.toString()))
@@ -273,6 +277,10 @@ public final class HttpApiServer implements AutoCloseable {
         ImmutableList.copyOf(
             Iterables.concat(internal.acceptorEventLoopGroup(), internal.eventLoopGroup())));
     awaitResult(vertx.deployVerticle(listener, new DeploymentOptions().setInstances(THREAD_COUNT)));
+  }
+
+  private void executeTlsTask(Runnable task) {
+    ((VertxInternal) vertx).internalWorkerPool().executor().execute(task);
   }
 
   private static KeyCertOptions createKeyOptions(Credentials credentials) {

@@ -14,6 +14,10 @@ import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.http.limits.RequestLimits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import com.google.common.io.Closer;
+import dev.tiller.protocol.transport.HandshakeLimit;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -73,6 +77,23 @@ class RequestLimitsTest {
     assertThat(putJob("unknown")).startsWith("HTTP/1.1 401");
     assertThat(awaitStatus("unknown", 429)).contains("unknown tokens");
     assertThat(putJob(adminToken)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void requestDisplacesSocketsThatHaveSentNothing() throws Exception {
+    startListener(RequestLimits.DEFAULT);
+    int maxCount = HandshakeLimit.getDefaultMaxCount();
+    try (Closer closer = Closer.create()) {
+      List<SocketChannel> sockets = new ArrayList<>();
+      for (int index = 0; index < maxCount + 64; index++) {
+        sockets.add(closer.register(SocketChannel.open(address)));
+        sockets.getLast().configureBlocking(false);
+      }
+
+      awaitStatus(adminToken, 200);
+
+      awaitValue(() -> countOpenSockets(sockets), openCount -> openCount <= maxCount);
+    }
   }
 
   @Test
@@ -211,6 +232,14 @@ class RequestLimitsTest {
     listener =
         HttpApiServer.start(
             address, null, cluster.getServer(1).getNode(), limits, () -> "", null, null, List.of());
+  }
+
+  private static int countOpenSockets(List<SocketChannel> sockets) throws IOException {
+    int openCount = 0;
+    for (SocketChannel socket : sockets) {
+      openCount += socket.read(ByteBuffer.allocate(1)) == 0 ? 1 : 0;
+    }
+    return openCount;
   }
 
   private String awaitStatus(String token, int status) {

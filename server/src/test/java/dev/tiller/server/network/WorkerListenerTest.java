@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerListenerTest {
   private static final String HOST = "127.0.0.1";
@@ -86,9 +85,10 @@ class WorkerListenerTest {
             new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
             serverTls,
             Limits.WORKER,
+            MAX_CONNECTION_COUNT,
             new WorkerListener(
                 node,
-                _ -> _ -> {},
+                _ -> {},
                 null,
                 new WorkerTrust(() -> null),
                 connections,
@@ -104,7 +104,7 @@ class WorkerListenerTest {
   }
 
   @Test
-  void logReadsCloseNoConnectionWhileTheGatewayIsBusy() {
+  void logReadsCloseNoConnectionWhileTheInputThreadIsBusy() {
     Connection connection = connectWorker(WorkerListenerTest::createLogSender);
 
     for (int index = 0; index < 32; index++) {
@@ -183,9 +183,6 @@ class WorkerListenerTest {
 
   /** The test is skipped if it ran for so long that the sockets may have timed out. */
   @Test
-  @ExpectedToFail(
-      value = "N810: sockets without a finished handshake count against no limit",
-      withExceptions = AssertionError.class)
   void unfinishedHandshakesCountAgainstTheLimit() throws IOException {
     var stopwatch = Stopwatch.createStarted();
     int openCount = 0;
