@@ -32,7 +32,11 @@ final class Draws {
 
   /** Like {@link #drawMagnitude}, for a count that follows the size of the cluster. */
   int drawCount(int maxAtFullSize) {
-    return drawMagnitude((int) (maxAtFullSize * scale));
+    return drawMagnitude(scaleCount(maxAtFullSize));
+  }
+
+  int scaleCount(int countAtFullSize) {
+    return Math.max(1, (int) (countAtFullSize * scale));
   }
 
   <T> T drawElement(List<T> elements) {

@@ -25,6 +25,7 @@ import dev.tiller.core.planner.Effort;
 import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.apply.EntryApplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,10 +40,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's controller, a follower's apply and a planner on one thread, with a simulated clock. A
+ * A leader's controller, a follower's apply and gateway, and a planner on one thread, with a simulated clock. A
  * round is one turn of the leader's loop, and ends with an entry.
  */
-final class InProcessCluster implements PlannerPool {
+final class InProcessCluster {
   /** A cluster at one time, from which any number of workloads can start. */
   record Checkpoint(ClusterState state, long nowMs) {
     static final Checkpoint EMPTY = new Checkpoint(ClusterState.EMPTY, 1_800_000_000_000L);
@@ -73,12 +74,18 @@ final class InProcessCluster implements PlannerPool {
   private static final int REGEXP_SURVEY_US = 15_000;
   private static final int PLANNING_US_PER_ROUND = 10_000;
 
+  /** A transaction that cannot be refused may end a little beyond the state budget. */
+  private static final long MAX_EXCESS_BYTES = 1 << 20;
+
   final WorkerModel workers;
+  Consumer<Command> commandObserver = _ -> {};
   Planners planners = Planners.RESPONSIVE;
 
   private final StepRecorder recorder;
   private final SplittableRandom random;
   private final Planner planner;
+  private final GatewayModel gateway;
+  private final Pool pool = new Pool();
   private final ArrayDeque<Command> commands = new ArrayDeque<>();
   private final ArrayDeque<Evaluation> evaluations = new ArrayDeque<>();
   private final NavigableMap<Long, Long> sequencesByTime = new TreeMap<>();
@@ -90,6 +97,7 @@ final class InProcessCluster implements PlannerPool {
   private ClusterState applied;
   private ClusterState followerState;
 
+  private long maxChargeBytes = Long.MAX_VALUE;
   private long nowMs;
   private int droppedEntryCount;
   private long remainingEffortUs;
@@ -106,6 +114,8 @@ final class InProcessCluster implements PlannerPool {
     random = new SplittableRandom(seed);
     planner = new Planner(random.split(), Effort.UNLIMITED);
     workers = new WorkerModel(applied, nowMs, findBehavior);
+    gateway = new GatewayModel(recorder, nowMs);
+    pool.cluster = this;
     changeLeader();
   }
 
@@ -115,6 +125,22 @@ final class InProcessCluster implements PlannerPool {
 
   Checkpoint createCheckpoint() {
     return new Checkpoint(applied, nowMs);
+  }
+
+  /**
+   * Ends the cluster, and returns the objects of the leader and those of the follower. Neither
+   * refers to the other, or to the model of the workers.
+   */
+  List<Object> detachServers() {
+    pool.cluster = null;
+    return List.of(List.of(controller, proposed), followerState);
+  }
+
+  /** Runs until every submitted command has applied. */
+  void decideQueuedCommands() {
+    while (!commands.isEmpty()) {
+      runRounds(0, 1);
+    }
   }
 
   /** Each namespace has several tokens, and so several flows. */
@@ -147,7 +173,7 @@ final class InProcessCluster implements PlannerPool {
             "new_leader",
             () ->
                 new Controller(
-                    proposed, this, random.split(), new ControllerCounters(_ -> {}), recorder));
+                    proposed, pool, random.split(), new ControllerCounters(_ -> {}), recorder));
     recordHistory();
   }
 
@@ -188,26 +214,6 @@ final class InProcessCluster implements PlannerPool {
     }
   }
 
-  @Override
-  public List<Integer> getCaughtUpServerIds() {
-    return planners == Planners.ABSENT ? List.of(LEADER_ID) : SERVER_IDS;
-  }
-
-  @Override
-  public void sendEvaluations(int serverId, List<Evaluation> sent) {
-    if (planners == Planners.RESPONSIVE || serverId == LEADER_ID) {
-      evaluations.addAll(sent);
-    }
-  }
-
-  @Override
-  public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
-    localTasks.add(() -> {
-      T result = recorder.measureOtherCall("planner_task", "", task);
-      recorder.measureLeaderAction("add_task_result", () -> onDone.accept(result));
-    });
-  }
-
   /** Returns whether more work is ready. */
   @CanIgnoreReturnValue
   private boolean runRound() {
@@ -244,6 +250,7 @@ final class InProcessCluster implements PlannerPool {
         || !plans.isEmpty()
         || !commands.isEmpty()
         || workers.hasDueReports()
+        || workers.hasQueuedBatches()
         || workers.hasPendingRenewals()
         || controller.getQueuedJobCount() > 0;
   }
@@ -256,6 +263,7 @@ final class InProcessCluster implements PlannerPool {
         return;
       }
       decided.add(command);
+      commandObserver.accept(command);
       CommandResult result =
           recorder.measureLeaderCall(
               "command_call",
@@ -288,12 +296,13 @@ final class InProcessCluster implements PlannerPool {
   private void applyEntry(Entry entry) {
     byte[] bytes = recorder.measureLeaderCall("encode_entry", entry::toByteArray);
     EntryApplier.Outcome outcome =
-        recorder.measureOtherCall(
-            "follower_apply",
+        recorder.measureApply(
             bytes.length + " bytes",
             () -> EntryApplier.applyEntry(followerState, bytes));
     checkState(outcome instanceof EntryApplier.Applied, "an entry did not apply: %s", outcome);
+    checkCharge(followerState, outcome.state());
     followerState = outcome.state();
+    gateway.observeState(followerState, nowMs);
     applied = proposed.getState();
     for (Incident incident : applied.getIncidents()) {
       checkState(
@@ -305,6 +314,20 @@ final class InProcessCluster implements PlannerPool {
     }
     sequencesByTime.put(nowMs, applied.getSequence());
     workers.observeState(applied);
+  }
+
+  /** A budget that is set below the charge permits that charge. */
+  private void checkCharge(ClusterState before, ClusterState after) {
+    long budgetBytes = after.getClusterInfo().getStateBudgetBytes();
+    long chargeBytes = StateBudget.getChargeBytes(after);
+    if (budgetBytes != before.getClusterInfo().getStateBudgetBytes()) {
+      maxChargeBytes = Math.max(budgetBytes, chargeBytes) + MAX_EXCESS_BYTES;
+    }
+    checkState(
+        chargeBytes <= maxChargeBytes,
+        "chargeBytes=%s has grown beyond budgetBytes=%s",
+        chargeBytes,
+        budgetBytes);
   }
 
   private List<Attestation> listAttestations() {
@@ -332,4 +355,32 @@ final class InProcessCluster implements PlannerPool {
   private void setTime() {
     proposed.setTime(nowMs * 1_000_000, nowMs);
   }
+
+  /** Static, so that a detached controller retains nothing of the cluster. */
+  private static final class Pool implements PlannerPool {
+    @Nullable InProcessCluster cluster;
+
+  @Override
+  public List<Integer> getCaughtUpServerIds() {
+    return getCluster().planners == Planners.ABSENT ? List.of(LEADER_ID) : SERVER_IDS;
+  }
+
+  @Override
+  public void sendEvaluations(int serverId, List<Evaluation> sent) {
+    if (getCluster().planners == Planners.RESPONSIVE || serverId == LEADER_ID) {
+      getCluster().evaluations.addAll(sent);
+    }
+  }
+
+  @Override
+  public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
+    StepRecorder recorder = getCluster().recorder;
+ getCluster().localTasks.add(() -> {
+      T result = recorder.measureOtherCall("planner_task", "", task);
+      recorder.measureLeaderAction("add_task_result", () -> onDone.accept(result));
+    });
+  }
+
+  private InProcessCluster getCluster() { return requireNonNull(cluster); }
+}
 }

@@ -60,11 +60,15 @@ final class JobActions {
     return group == null ? TaskBehavior.STEADY : group.behavior;
   }
 
-  String submitGroup(List<String> namespaces) {
+  JobGroup createGroup(List<String> namespaces) {
     var group =
         new JobGroup(
             "g" + groupsByPrefix.size(), namespaces, draws, List.copyOf(groupsByPrefix.values()));
     groupsByPrefix.put(group.prefix, group);
+    return group;
+  }
+
+  String submitGroup(JobGroup group) {
     List<JobSpec> specs = group.createSpecs();
     (draws.drawOneIn(4) ? specs.reversed() : specs).forEach(this::putJob);
     return "submit " + group;
@@ -100,7 +104,7 @@ final class JobActions {
             job -> Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(job.name())),
             job ->
                 Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(job.name())),
-            job -> Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName(job.name())),
+            job -> Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName(job.name()).setOnlyFailed(force)),
             job -> Command.newBuilder().setStopTask(createTaskStop(job).setForce(force)),
             job -> Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName(job.name())),
             job ->
@@ -121,6 +125,21 @@ final class JobActions {
                 count,
                 purge,
                 force);
+  }
+
+  /** A scale-down passes whatever the state budget is. */
+  String scaleGroupDown() {
+    JobGroup group = drawGroup();
+    int stepCount = draws.drawMagnitude(6);
+    for (int step = 1; step <= stepCount; step++) {
+      for (String name : group.listNames()) {
+        JobState job = cluster.getState().findVisibleJob(name);
+        int count = job == null ? 0 : Math.max(0, job.getSpec().getCount() - step);
+        cluster.submitCommand(
+            Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName(name).setCount(count)));
+      }
+    }
+    return "scale %s-* down %d times".formatted(group.prefix, stepCount);
   }
 
   String scaleRepeatedly() {
@@ -188,7 +207,7 @@ final class JobActions {
     cluster.submitCommand(Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(spec)));
   }
 
-  private JobGroup drawGroup() {
+  JobGroup drawGroup() {
     return draws.drawElement(List.copyOf(groupsByPrefix.values()));
   }
 

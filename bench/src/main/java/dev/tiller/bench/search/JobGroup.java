@@ -25,11 +25,12 @@ import java.util.stream.Stream;
 final class JobGroup {
   private static final int MAX_TASK_COUNT = 100_000;
   private static final int MAX_JOB_COUNT = 10_000;
+  private static final int MAX_GANG_COUNT = 400;
   private static final int MAX_SYSTEM_JOB_COUNT = 10;
   private static final int MAX_TOTAL_SPEC_BYTES = 20 << 20;
 
   /** Replaced by each job's index, so that the jobs of a group differ. */
-  private static final String INDEX = "%INDEX%";
+  static final String INDEX = "%INDEX%";
 
   private static final String PREVIOUS_INDEX = "%PREVIOUS%";
 
@@ -41,19 +42,23 @@ final class JobGroup {
   private final Draws draws;
   private final String type;
   private final int maxCount;
+  private final boolean isGang;
   private final Map<String, Object> fields = new TreeMap<>();
+  private JobOptions options;
 
   JobGroup(String prefix, List<String> namespaces, Draws draws, List<JobGroup> earlierGroups) {
     this.prefix = prefix;
     this.namespaces = namespaces;
     this.draws = draws;
     type = draws.drawElement(List.of("service", "service", "service", "batch", "batch", "system"));
+    isGang = !type.equals("system") && draws.drawOneIn(6);
     jobCount =
         type.equals("system")
             ? draws.drawMagnitude(MAX_SYSTEM_JOB_COUNT)
-            : draws.drawCount(MAX_JOB_COUNT);
+            : draws.drawCount(isGang ? MAX_GANG_COUNT : MAX_JOB_COUNT);
     maxCount = MAX_TASK_COUNT / jobCount;
     fields.put("type", type);
+    options = drawOptions();
     drawCount();
     drawResources();
     drawPlacement();
@@ -80,7 +85,7 @@ final class JobGroup {
       // Neither an extra slot nor a template's child may have a volume.
       fields.remove("volumes");
     }
-    String json = ApiJson.MAPPER.writeValueAsString(fields);
+    String json = ApiJson.MAPPER.writeValueAsString(options.addOptions(fields));
     return IntStream.range(0, jobCount)
         .mapToObj(index -> {
           String own =
@@ -112,20 +117,25 @@ final class JobGroup {
                 this::drawCount,
                 this::drawResources,
                 this::drawPlacement,
-                this::drawPolicies))
+                this::drawPolicies,
+ () -> options = drawOptions()))
         .run();
   }
 
   @Override
   public String toString() {
     Map<String, String> abbreviated =
-        Maps.transformValues(fields, value -> Ascii.truncate(String.valueOf(value), 140, "..."));
+        Maps.transformValues(options.addOptions(fields), value -> Ascii.truncate(String.valueOf(value), 140, "..."));
     return "%d jobs %s-* %s %s".formatted(jobCount, prefix, abbreviated, behavior);
+  }
+
+  private JobOptions drawOptions() {
+    return new JobOptions(prefix, type, MAX_TOTAL_SPEC_BYTES / jobCount, isGang, draws);
   }
 
   private void drawCount() {
     if (!type.equals("system")) {
-      fields.put("count", draws.drawCount(maxCount));
+      fields.put("count", isGang && draws.drawOneIn(2) ? draws.scaleCount(maxCount) : draws.drawCount(maxCount));
     }
   }
 
@@ -314,7 +324,7 @@ final class JobGroup {
             draws.drawElement(List.of("UTC", "America/New_York")),
             draws.drawElement(ApiEnums.listKnownConstants(JobDefinition.Overlap.class))));
     setSometimes("timeout", 6, "1m");
-    setSometimes("parameters", 6, new JobDefinition.Parameters(null, List.of("REGION")));
+    setSometimes("parameters", 6, new JobDefinition.Parameters(!fields.containsKey("schedule") && draws.drawOneIn(4) ? List.of("INPUT") : null, List.of("REGION")));
     String other = earlierGroups.isEmpty() ? "missing" : draws.drawElement(earlierGroups).prefix;
     setSometimes(
         "depends_on",
@@ -336,7 +346,7 @@ final class JobGroup {
     }
   }
 
-  private static List<String> listValues(String prefix, int count) {
+  static List<String> listValues(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
   }
 }

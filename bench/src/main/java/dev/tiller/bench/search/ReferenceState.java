@@ -20,7 +20,7 @@ final class ReferenceState {
 
   private ReferenceState() {}
 
-  static InProcessCluster.Checkpoint buildCheckpoint(double scale) {
+  static InProcessCluster.Checkpoint buildCheckpoint(double scale, boolean hasJobs) {
     Trace trace = Scenario.IDLE.generateTrace(scale, 1);
     var cluster =
         new InProcessCluster(
@@ -33,6 +33,9 @@ final class ReferenceState {
                 .addWorkers(group, 0)
                 .forEach(worker -> cluster.workers.addWorker(worker.createInfo())));
     cluster.runRounds(0, MAX_EFFORT_MS);
+    if (!hasJobs) {
+      return cluster.createCheckpoint();
+    }
     List<TraceJob> jobs =
         trace.selectEvents(TraceEvent.Submit.class).map(TraceEvent.Submit::job).toList();
     for (TraceJob job : jobs) {

@@ -63,11 +63,16 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(
       names = "--limit-ms",
       paramLabel = "MS",
-      description = "The most CPU time of one step. Default: 5.")
+      description = "The most CPU time of a step of the leader. Default: 5.")
   private double limitMs = 5;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: half of the cores.")
   private int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
+  @Option(
+      names = "--heap",
+      description = "Compare the servers' live heap with the state's charge, on one thread.")
+  private boolean measuresHeap;
 
   @Option(
       names = "--verbose",
@@ -82,8 +87,8 @@ public final class SearchCommand implements Callable<Integer> {
     PrintWriter output = requireNonNull(command).commandLine().getOut();
     long limitNanos = Math.round(limitMs * 1e6);
     var stopwatch = Stopwatch.createStarted();
-    var search = new WorkloadSearch(scale);
-    runWorkloads(search, listSeeds(-warmUpCount, warmUpCount), Long.MAX_VALUE, _ -> {});
+    var search = new WorkloadSearch(scale, measuresHeap);
+    runWorkloads(search, listSeeds(-warmUpCount, measuresHeap ? 0 : warmUpCount), Long.MAX_VALUE, _ -> {});
     List<WorkloadSearch.Outcome> outcomes = new ArrayList<>();
     runWorkloads(
         search,
@@ -118,7 +123,7 @@ public final class SearchCommand implements Callable<Integer> {
       long limitNanos,
       Consumer<WorkloadSearch.Outcome> consumer)
       throws InterruptedException, ExecutionException {
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(measuresHeap ? 1 : threadCount)) {
       var completed = new ExecutorCompletionService<WorkloadSearch.Outcome>(executor);
       seeds.forEach(next -> {
         var _ = completed.submit(() -> search.runWorkload(next, limitNanos));
@@ -158,8 +163,8 @@ public final class SearchCommand implements Callable<Integer> {
           output.printf(
               "%s%s: above the limit in %d workloads%n",
               kind,
-              steps.getFirst().limited() ? "" : " (not limited)",
-              steps.stream().filter(step -> step.cpuNanos() > limitNanos).count());
+              steps.getFirst().limitFactor() > 0 ? "" : " (not limited)",
+              steps.stream().filter(step -> step.cpuNanos() / Math.max(1, step.limitFactor()) > limitNanos).count());
           steps.stream()
               .limit(EXAMPLES_PER_KIND)
               .forEach(step -> output.println("  " + formatStep(step)));

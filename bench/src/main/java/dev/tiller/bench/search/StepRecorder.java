@@ -17,6 +17,9 @@ final class StepRecorder implements StepListener {
   /** Cheaper steps are only counted. */
   private static final long MIN_RECORDED_NANOS = 200_000;
 
+  /** A gateway's task and a follower's entry are batches, and delay the renewals of one server. */
+  private static final int FOLLOWER_LIMIT_FACTOR = 10;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long seed;
@@ -52,13 +55,13 @@ final class StepRecorder implements StepListener {
 
   /** Counts what {@code call} does outside the controller's own steps as one further step. */
   <T> T measureLeaderCall(String kind, Supplier<T> call) {
-    return measureCall(kind, true, "", call);
+    return measureCall(kind, 1, "", call);
   }
 
   void measureLeaderAction(String kind, Runnable action) {
     measureCall(
         kind,
-        true,
+        1,
         "",
         () -> {
           action.run();
@@ -66,10 +69,25 @@ final class StepRecorder implements StepListener {
         });
   }
 
+  <T> T measureApply(String subject, Supplier<T> call) {
+    return measureCall("follower_apply", FOLLOWER_LIMIT_FACTOR, subject, call);
+  }
+
+  void measureGatewayTask(Runnable task) {
+    measureCall(
+        "gateway",
+        FOLLOWER_LIMIT_FACTOR,
+        "",
+        () -> {
+          task.run();
+          return task;
+        });
+  }
+
   /** Measures work that runs on another thread or server. */
   @CanIgnoreReturnValue
   <T> T measureOtherCall(String kind, String subject, Supplier<T> call) {
-    return measureCall(kind, false, subject, call);
+    return measureCall(kind, 0, subject, call);
   }
 
   @Override
@@ -81,18 +99,18 @@ final class StepRecorder implements StepListener {
   public void onStepEnded(StepKind kind, String subject) {
     long cpuNanos = THREADS.getCurrentThreadCpuTime() - stepStartNanos;
     reportedNanos += cpuNanos;
-    addStep(kind.name(), true, subject, cpuNanos);
+    addStep(kind.name(), 1, subject, cpuNanos);
   }
 
   @CanIgnoreReturnValue
-  private <T> T measureCall(String kind, boolean limited, String subject, Supplier<T> call) {
+  private <T> T measureCall(String kind, int limitFactor, String subject, Supplier<T> call) {
     long startNanos = THREADS.getCurrentThreadCpuTime() - reportedNanos;
     T result = call.get();
-    addStep(kind, limited, subject, THREADS.getCurrentThreadCpuTime() - reportedNanos - startNanos);
+    addStep(kind, limitFactor, subject, THREADS.getCurrentThreadCpuTime() - reportedNanos - startNanos);
     return result;
   }
 
-  private void addStep(String kind, boolean limited, String subject, long cpuNanos) {
+  private void addStep(String kind, int limitFactor, String subject, long cpuNanos) {
     long index = stepCount;
     stepCount = index + 1;
 
@@ -103,7 +121,7 @@ final class StepRecorder implements StepListener {
               seed,
               index,
               kind.toLowerCase(Locale.ROOT),
-              limited,
+              limitFactor,
               subject,
               actions.getLast(),
               cpuNanos));

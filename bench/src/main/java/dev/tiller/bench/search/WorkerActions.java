@@ -11,6 +11,17 @@ import dev.tiller.core.model.RevokeWorker;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.state.WorkerState;
 import java.time.Duration;
+import java.util.ArrayList;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.tiller.core.state.JobState;
+import dev.tiller.server.gateway.BatchWeights;
+import dev.tiller.core.model.CordonWorker;
+import dev.tiller.core.model.EnrolWorker;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.SlotDownload;
+import dev.tiller.core.model.DownloadReport;
+import dev.tiller.core.model.Slot;
 import java.util.List;
 import java.util.Map;
 
@@ -20,6 +31,10 @@ final class WorkerActions {
     DRAIN,
     DRAIN_WITH_SHORT_DEADLINE,
     CANCEL_DRAIN,
+    CORDON,
+    UNCORDON,
+    MISS_PROBES,
+    ENROL,
     SILENCE,
     DISCONNECT,
     RECONNECT,
@@ -79,7 +94,14 @@ final class WorkerActions {
     return "add %d workers of %d cores".formatted(count, coreCount);
   }
 
+  /** First moves some disks with volumes to other workers, where those are unclaimed. */
   String resolveUnclaimedVolumes() {
+    List<WorkerModel.Node> nodes = cluster.workers.listNodes();
+    previousNodes = draws.drawSubset(nodes, nodes.size());
+    previousNodes.stream()
+        .filter(node -> node.disk != null)
+        .forEach(node -> changeWorker(node, Change.SWAP_DISKS));
+    cluster.runRounds(3_000, 300);
     boolean adopts = draws.drawOneIn(2);
     for (WorkerState worker : draws.drawSubset(cluster.getState().getWorkers().toList(), 8_000)) {
       for (VolumeManifest volume : worker.worker().getUnclaimedVolumesList()) {
@@ -104,12 +126,49 @@ final class WorkerActions {
     return (adopts ? "adopt" : "delete") + " unclaimed volumes";
   }
 
+  String reportDownloads() {
+    SlotDownload.Status status =
+        draws.drawOneIn(3) ? SlotDownload.Status.FAILED : SlotDownload.Status.FINISHED;
+    List<DownloadReport> reports = new ArrayList<>();
+    for (JobState job : cluster.getState().getJobs()) {
+      for (Slot slot : job.slots().toList()) {
+        if (slot.hasDownload()) {
+          reports.add(
+              DownloadReport.newBuilder()
+                  .setJobName(job.name())
+                  .setSlotIndex(slot.getIndex())
+                  .setDownload(slot.getDownload().toBuilder().setStatus(status))
+                  .build());
+        }
+      }
+    }
+    Lists.partition(reports, BatchWeights.MAX_BATCH_WEIGHT / BatchWeights.REPORT_WEIGHT)
+        .forEach(
+            part -> cluster.workers.queueBatch(WorkerBatch.newBuilder().addAllDownloadReports(part)));
+    return "report %d downloads as %s".formatted(reports.size(), status);
+  }
+
   private void changeWorker(WorkerModel.Node node, Change change) {
     WorkerModel workers = cluster.workers;
     switch (change) {
       case DRAIN -> setDrain(node, true, Duration.ofHours(1));
       case DRAIN_WITH_SHORT_DEADLINE -> setDrain(node, true, Duration.ofSeconds(1));
       case CANCEL_DRAIN -> setDrain(node, false, Duration.ZERO);
+      case CORDON, UNCORDON ->
+          cluster.submitCommand(
+              Command.newBuilder()
+                  .setCordonWorker(
+                      CordonWorker.newBuilder()
+                          .setName(node.info.getName())
+                          .setEnable(change == Change.CORDON)));
+      case MISS_PROBES -> reportMissedProbes(node);
+      case ENROL ->
+          cluster.submitCommand(
+              Command.newBuilder()
+                  .setEnrolWorker(
+                      EnrolWorker.newBuilder()
+                          .setName(node.info.getName() + "-new")
+                          .setKeyHash(ByteString.copyFrom(new byte[32]))));
       case SILENCE -> workers.silenceWorker(node, false);
       case DISCONNECT -> workers.silenceWorker(node, true);
       case RECONNECT -> workers.reconnectWorker(node);
@@ -155,6 +214,24 @@ final class WorkerActions {
                         .addAllVolumes(node.getOrCreateDisk().listManifests())));
       }
     }
+  }
+
+  private void reportMissedProbes(WorkerModel.Node node) {
+    WorkerState worker = cluster.getState().findWorker(node.info.getName());
+    if (worker == null) {
+      return;
+    }
+    WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+    for (int serverId = 1; serverId <= 3; serverId++) {
+      batch
+          .addProbeResultsBuilder()
+          .setServerId(serverId)
+          .getSessionBuilder()
+          .setWorkerId(worker.id())
+          .setIncarnation(worker.incarnation())
+          .setObservedSequence(cluster.getState().getSequence());
+    }
+    cluster.workers.queueBatch(batch);
   }
 
   private void restartWorker(WorkerModel.Node node) {

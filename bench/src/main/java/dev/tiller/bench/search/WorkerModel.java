@@ -27,7 +27,9 @@ import dev.tiller.core.state.collections.IntTrie;
 import dev.tiller.server.gateway.BatchWeights;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Queue;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -67,6 +69,8 @@ final class WorkerModel {
 
   private record DueReport(long atMs, long order, Node node, Task task, TaskReport report) {}
 
+  static final String DEVICE_KIND = "gpu";
+
   private static final int RENEWAL_INTERVAL_MS = 2_000;
 
   private final List<Node> nodes = new ArrayList<>();
@@ -77,6 +81,7 @@ final class WorkerModel {
   private final PriorityQueue<DueReport> dueReports =
       new PriorityQueue<>(
           Comparator.comparingLong(DueReport::atMs).thenComparingLong(DueReport::order));
+  private final Queue<WorkerBatch> queuedBatches = new ArrayDeque<>();
   private final LongSet startedTaskIds = new LongOpenHashSet();
   private final LongSet stoppedTaskIds = new LongOpenHashSet();
   private ClusterState state;
@@ -96,7 +101,7 @@ final class WorkerModel {
     return nodes;
   }
 
-  /** One worker in ten has no capabilities. */
+  /** One worker in ten has no capabilities, and one in eight has devices. */
   void addWorker(WorkerInfo info) {
     WorkerInfo.Builder capable = info.toBuilder().clearAttributes();
     if (nodes.size() % 10 != 9) {
@@ -110,6 +115,9 @@ final class WorkerModel {
           .setName(HostVolumes.getAttributeName("data"))
           .setValue(Namespaces.ALL);
     }
+    for (int index = 0; index < (nodes.size() % 8 == 0 ? 8 : 0); index++) {
+      capable.addDevicesBuilder().setKind(DEVICE_KIND).setPath("/dev/gpu" + index);
+    }
     renewingNodes.add(addNode(capable.addAllAttributes(info.getAttributesList()).build(), 1));
   }
 
@@ -119,6 +127,10 @@ final class WorkerModel {
     node.registered = false;
     renewingNodes.add(node);
     readAssignment(null, state.findWorker(node.info.getName()));
+  }
+
+  void queueBatch(WorkerBatch.Builder batch) {
+    queuedBatches.add(batch.build());
   }
 
   void silenceWorker(Node node, boolean closesConnection) {
@@ -152,6 +164,10 @@ final class WorkerModel {
 
   boolean hasDueReports() {
     return !dueReports.isEmpty() && dueReports.element().atMs() <= nowMs;
+  }
+
+  boolean hasQueuedBatches() {
+    return !queuedBatches.isEmpty();
   }
 
   /** Returns null if the workers have nothing to send. */
@@ -192,6 +208,9 @@ final class WorkerModel {
                 .addReports(due.report()));
         weight += REPORT_WEIGHT;
       }
+    }
+    if (weight == 0 && hasQueuedBatches()) {
+      return Command.newBuilder().setWorkerBatch(queuedBatches.remove()).build();
     }
     return weight == 0 ? null : Command.newBuilder().setWorkerBatch(batch).build();
   }

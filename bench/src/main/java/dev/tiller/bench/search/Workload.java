@@ -1,6 +1,6 @@
 package dev.tiller.bench.search;
 
-import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.StateBudget;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -23,6 +23,8 @@ final class Workload {
   private final JobActions jobs;
   private final WorkerActions workers;
   private final NamespaceActions namespaces;
+  private final ReleaseActions releases;
+  private final ClusterActions settings;
 
   Workload(InProcessCluster.Checkpoint checkpoint, double scale, long seed, StepRecorder recorder) {
     this.recorder = recorder;
@@ -34,9 +36,16 @@ final class Workload {
     jobs = new JobActions(cluster, draws, recorder, groupsByPrefix);
     workers = new WorkerActions(cluster, draws);
     namespaces = new NamespaceActions(cluster, draws);
+    releases = new ReleaseActions(cluster, draws, recorder);
+    settings = new ClusterActions(cluster, draws);
   }
 
   void runActions() {
+    runActions(Integer.MAX_VALUE);
+  }
+
+  /** {@code maxEffortMs} limits the rounds after each action. */
+  void runActions(int maxEffortMs) {
     List<Supplier<String>> actions =
         List.of(
             this::submitGroup,
@@ -45,7 +54,12 @@ final class Workload {
             jobs::updateGroup,
             jobs::commandJobs,
             jobs::commandJobs,
-            jobs::scaleRepeatedly,
+            () -> draws.drawOneIn(2) ? jobs.scaleRepeatedly() : jobs.scaleGroupDown(),
+            () -> releases.commandRelease(jobs.drawGroup()),
+            () -> releases.commandRelease(jobs.drawGroup()),
+            () -> releases.commandRelease(jobs.drawGroup()),
+            settings::changeSettings,
+            workers::reportDownloads,
             () -> draws.drawOneIn(3) ? namespaces.setLimits() : jobs.readJobs(),
             () -> draws.drawOneIn(2) ? namespaces.changeSecrets() : namespaces.changeTokens(),
             () ->
@@ -63,21 +77,39 @@ final class Workload {
 
     if (!draws.drawOneIn(8)) {
       // Otherwise the first actions meet the new leader's pass over all jobs.
-      cluster.runRounds(0, Collections.max(EFFORTS_MS));
+      cluster.runRounds(0, Math.min(maxEffortMs, Collections.max(EFFORTS_MS)));
     }
     int actionCount = 4 + draws.drawIndex(8);
     for (int index = 0; index < actionCount; index++) {
       recorder.recordAction(index == 0 ? submitGroup() : draws.drawElement(actions).get());
-      cluster.runRounds(draws.drawElement(WAITS_MS), draws.drawElement(EFFORTS_MS));
+      cluster.runRounds(draws.drawElement(WAITS_MS), Math.min(maxEffortMs, draws.drawElement(EFFORTS_MS)));
+      if (draws.drawOneIn(8)) {
+        recorder.recordAction(exhaustStateBudget());
+      }
     }
   }
 
-  ClusterState getState() {
-    return cluster.getState();
+  InProcessCluster getCluster() {
+    return cluster;
   }
 
   private String submitGroup() {
-    return jobs.submitGroup(namespaces.drawNamespaces());
+    JobGroup group = jobs.createGroup(namespaces.drawNamespaces());
+    if (draws.drawOneIn(2)) {
+      recorder.recordAction(settings.setSeats());
+    }
+    if (!draws.drawOneIn(3)) {
+      return jobs.submitGroup(group);
+    }
+    // The check of an upload needs its namespaces.
+    cluster.decideQueuedCommands();
+    return releases.applyGroup(group, 0);
+  }
+
+  private String exhaustStateBudget() {
+    long freeBytes = (long) draws.drawMagnitude(32 << 10) << 10;
+    cluster.setStateBudget(StateBudget.getChargeBytes(cluster.getState()) + freeBytes);
+    return "leave %d bytes of the state budget".formatted(freeBytes);
   }
 
   private String disturbServers() {

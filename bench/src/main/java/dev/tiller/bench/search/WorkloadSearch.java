@@ -27,7 +27,7 @@ final class WorkloadSearch {
       @Nullable RuntimeException failure) {
     List<Step> listSlowSteps(long limitNanos) {
       return costliestByKind.values().stream()
-          .filter(step -> step.limited() && step.cpuNanos() > limitNanos)
+          .filter(step -> step.exceedsLimit(limitNanos))
           .toList();
     }
   }
@@ -36,10 +36,16 @@ final class WorkloadSearch {
 
   private final InProcessCluster.Checkpoint checkpoint;
   private final double scale;
+  private final boolean measuresHeap;
 
-  WorkloadSearch(double scale) {
+  /**
+   * If {@code measuresHeap}, only one thread may run workloads. They then start without jobs, whose
+   * charge would hide the heap that a workload adds.
+   */
+  WorkloadSearch(double scale, boolean measuresHeap) {
     this.scale = scale;
-    checkpoint = ReferenceState.buildCheckpoint(scale);
+    this.measuresHeap = measuresHeap;
+    checkpoint = ReferenceState.buildCheckpoint(scale, !measuresHeap);
   }
 
   /**
@@ -52,6 +58,13 @@ final class WorkloadSearch {
     Map<Long, Step> stepsByIndex = recorder.getStepsByIndex();
     long digest = 0;
     try {
+      if (measuresHeap) {
+        HeapUsage usage = HeapUsage.measureServers(() -> runCluster(seed, recorder));
+        recorder.recordAction(usage.toString());
+        usage.checkBounds();
+        stepsByIndex.clear();
+        return createOutcome(seed, recorder, digest, null);
+      }
       digest = runActions(seed, recorder);
       for (int runCount = 1;
           runCount < MAX_RUN_COUNT
@@ -86,9 +99,13 @@ final class WorkloadSearch {
   }
 
   private long runActions(long seed, StepRecorder recorder) {
+    return runCluster(seed, recorder).getState().getDigest();
+  }
+
+  private InProcessCluster runCluster(long seed, StepRecorder recorder) {
     var workload = new Workload(checkpoint, scale, seed, recorder);
     workload.runActions();
-    return workload.getState().getDigest();
+    return workload.getCluster();
   }
 
   private static Outcome createOutcome(

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WorkloadSearchTest {
-  private static final WorkloadSearch SEARCH = new WorkloadSearch(0.005);
+  private static final WorkloadSearch SEARCH = new WorkloadSearch(0.005, false);
 
   @Test
   void workloadsRunWithoutARejectedDecision() {
@@ -55,6 +55,6 @@ class WorkloadSearchTest {
     Step step = recorder.getStepsByIndex().get(0L);
     assertThat(step.cpuNanos()).isGreaterThanOrEqualTo(6_000_000);
     assertThat(step)
-        .isEqualTo(new Step(7, 0, "reconciliation", true, "web", "drain", step.cpuNanos()));
+        .isEqualTo(new Step(7, 0, "reconciliation", 1, "web", "drain", step.cpuNanos()));
   }
 }

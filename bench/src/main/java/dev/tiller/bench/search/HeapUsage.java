@@ -1,0 +1,53 @@
+package dev.tiller.bench.search;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tiller.core.state.StateBudget;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The live heap that a workload has added to a leader and to a follower, beside the charge. */
+record HeapUsage(long leaderBytes, long followerBytes, long chargeBytes) {
+  /** For the idempotency records, the audit log and the caches, which have bounds of their own. */
+  private static final long UNCHARGED_BYTES = 24 << 20;
+
+  /**
+   * Discards one server after the other, and measures what the collector frees. No other thread may
+   * allocate meanwhile, and no other object may refer to the supplied cluster.
+   */
+  static HeapUsage measureServers(Supplier<InProcessCluster> clusterSupplier) {
+    List<Object> servers = new ArrayList<>();
+    long chargeBytes = addServers(clusterSupplier, servers);
+    long bothBytes = measureLiveBytes();
+    servers.removeFirst();
+    long followerBytes = measureLiveBytes();
+    servers.clear();
+    long emptyBytes = measureLiveBytes();
+    Reference.reachabilityFence(servers);
+    return new HeapUsage(bothBytes - followerBytes, followerBytes - emptyBytes, chargeBytes);
+  }
+
+  /** The budget leaves room for two states, and a leader reloads none. */
+  void checkBounds() {
+    checkState(
+        followerBytes <= chargeBytes + UNCHARGED_BYTES
+            && leaderBytes <= 2 * chargeBytes + UNCHARGED_BYTES,
+        "the heap exceeds what the state is charged: %s",
+        this);
+  }
+
+  private static long addServers(Supplier<InProcessCluster> clusterSupplier, List<Object> servers) {
+    InProcessCluster cluster = clusterSupplier.get();
+    long chargeBytes = StateBudget.getChargeBytes(cluster.getState());
+    servers.addAll(cluster.detachServers());
+    return chargeBytes;
+  }
+
+  private static long measureLiveBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
