@@ -74,7 +74,8 @@ final class GatewayModel implements GatewayHost {
 
   @Override
   public void reportIncident(Incident.Kind kind, String subject, String detail) {
-    throw new IllegalStateException("incident kind=%s subject=%s: %s".formatted(kind, subject, detail));
+    throw new IllegalStateException(
+        "incident kind=%s subject=%s: %s".formatted(kind, subject, detail));
   }
 
   @Override

@@ -40,8 +40,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's controller, a follower's apply and gateway, and a planner on one thread, with a simulated clock. A
- * round is one turn of the leader's loop, and ends with an entry.
+ * A leader's controller, a follower's apply and gateway, and a planner on one thread, with a
+ * simulated clock. A round is one turn of the leader's loop, and ends with an entry.
  */
 final class InProcessCluster {
   /** A cluster at one time, from which any number of workloads can start. */
@@ -297,8 +297,7 @@ final class InProcessCluster {
     byte[] bytes = recorder.measureLeaderCall("encode_entry", entry::toByteArray);
     EntryApplier.Outcome outcome =
         recorder.measureApply(
-            bytes.length + " bytes",
-            () -> EntryApplier.applyEntry(followerState, bytes));
+            bytes.length + " bytes", () -> EntryApplier.applyEntry(followerState, bytes));
     checkState(outcome instanceof EntryApplier.Applied, "an entry did not apply: %s", outcome);
     checkCharge(followerState, outcome.state());
     followerState = outcome.state();
@@ -360,27 +359,31 @@ final class InProcessCluster {
   private static final class Pool implements PlannerPool {
     @Nullable InProcessCluster cluster;
 
-  @Override
-  public List<Integer> getCaughtUpServerIds() {
-    return getCluster().planners == Planners.ABSENT ? List.of(LEADER_ID) : SERVER_IDS;
-  }
+    @Override
+    public List<Integer> getCaughtUpServerIds() {
+      return getCluster().planners == Planners.ABSENT ? List.of(LEADER_ID) : SERVER_IDS;
+    }
 
-  @Override
-  public void sendEvaluations(int serverId, List<Evaluation> sent) {
-    if (getCluster().planners == Planners.RESPONSIVE || serverId == LEADER_ID) {
-      getCluster().evaluations.addAll(sent);
+    @Override
+    public void sendEvaluations(int serverId, List<Evaluation> sent) {
+      if (getCluster().planners == Planners.RESPONSIVE || serverId == LEADER_ID) {
+        getCluster().evaluations.addAll(sent);
+      }
+    }
+
+    @Override
+    public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
+      StepRecorder recorder = getCluster().recorder;
+      getCluster()
+          .localTasks
+          .add(() -> {
+            T result = recorder.measureOtherCall("planner_task", "", task);
+            recorder.measureLeaderAction("add_task_result", () -> onDone.accept(result));
+          });
+    }
+
+    private InProcessCluster getCluster() {
+      return requireNonNull(cluster);
     }
   }
-
-  @Override
-  public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
-    StepRecorder recorder = getCluster().recorder;
- getCluster().localTasks.add(() -> {
-      T result = recorder.measureOtherCall("planner_task", "", task);
-      recorder.measureLeaderAction("add_task_result", () -> onDone.accept(result));
-    });
-  }
-
-  private InProcessCluster getCluster() { return requireNonNull(cluster); }
-}
 }

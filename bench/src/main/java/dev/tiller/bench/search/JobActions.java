@@ -2,6 +2,7 @@ package dev.tiller.bench.search;
 
 import com.google.common.collect.Streams;
 import dev.tiller.core.controller.JobPreview;
+import dev.tiller.core.model.AdoptVolume;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.DispatchJob;
@@ -104,7 +105,10 @@ final class JobActions {
             job -> Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(job.name())),
             job ->
                 Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(job.name())),
-            job -> Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName(job.name()).setOnlyFailed(force)),
+            job ->
+                Command.newBuilder()
+                    .setRestartJob(
+                        RestartJob.newBuilder().setName(job.name()).setOnlyFailed(force)),
             job -> Command.newBuilder().setStopTask(createTaskStop(job).setForce(force)),
             job -> Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName(job.name())),
             job ->
@@ -112,6 +116,9 @@ final class JobActions {
                     .setDeleteVolume(DeleteVolume.newBuilder().setJobName(job.name())),
             job ->
                 Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.name())),
+            job ->
+                Command.newBuilder()
+                    .setAdoptVolume(AdoptVolume.newBuilder().setJobName(job.name())),
             job -> Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(createUpdate(job))));
     List<Command.Builder> commands = jobs.stream().map(draws.drawElement(factories)).toList();
     commands.forEach(cluster::submitCommand);

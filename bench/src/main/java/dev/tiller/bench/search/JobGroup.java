@@ -118,14 +118,15 @@ final class JobGroup {
                 this::drawResources,
                 this::drawPlacement,
                 this::drawPolicies,
- () -> options = drawOptions()))
+                () -> options = drawOptions()))
         .run();
   }
 
   @Override
   public String toString() {
     Map<String, String> abbreviated =
-        Maps.transformValues(options.addOptions(fields), value -> Ascii.truncate(String.valueOf(value), 140, "..."));
+        Maps.transformValues(
+            options.addOptions(fields), value -> Ascii.truncate(String.valueOf(value), 140, "..."));
     return "%d jobs %s-* %s %s".formatted(jobCount, prefix, abbreviated, behavior);
   }
 
@@ -135,7 +136,9 @@ final class JobGroup {
 
   private void drawCount() {
     if (!type.equals("system")) {
-      fields.put("count", isGang && draws.drawOneIn(2) ? draws.scaleCount(maxCount) : draws.drawCount(maxCount));
+      fields.put(
+          "count",
+          isGang && draws.drawOneIn(2) ? draws.scaleCount(maxCount) : draws.drawCount(maxCount));
     }
   }
 
@@ -324,7 +327,12 @@ final class JobGroup {
             draws.drawElement(List.of("UTC", "America/New_York")),
             draws.drawElement(ApiEnums.listKnownConstants(JobDefinition.Overlap.class))));
     setSometimes("timeout", 6, "1m");
-    setSometimes("parameters", 6, new JobDefinition.Parameters(!fields.containsKey("schedule") && draws.drawOneIn(4) ? List.of("INPUT") : null, List.of("REGION")));
+    setSometimes(
+        "parameters",
+        6,
+        new JobDefinition.Parameters(
+            !fields.containsKey("schedule") && draws.drawOneIn(4) ? List.of("INPUT") : null,
+            List.of("REGION")));
     String other = earlierGroups.isEmpty() ? "missing" : draws.drawElement(earlierGroups).prefix;
     setSometimes(
         "depends_on",

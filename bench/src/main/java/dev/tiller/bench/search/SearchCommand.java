@@ -88,7 +88,8 @@ public final class SearchCommand implements Callable<Integer> {
     long limitNanos = Math.round(limitMs * 1e6);
     var stopwatch = Stopwatch.createStarted();
     var search = new WorkloadSearch(scale, measuresHeap);
-    runWorkloads(search, listSeeds(-warmUpCount, measuresHeap ? 0 : warmUpCount), Long.MAX_VALUE, _ -> {});
+    runWorkloads(
+        search, listSeeds(-warmUpCount, measuresHeap ? 0 : warmUpCount), Long.MAX_VALUE, _ -> {});
     List<WorkloadSearch.Outcome> outcomes = new ArrayList<>();
     runWorkloads(
         search,
@@ -164,7 +165,9 @@ public final class SearchCommand implements Callable<Integer> {
               "%s%s: above the limit in %d workloads%n",
               kind,
               steps.getFirst().limitFactor() > 0 ? "" : " (not limited)",
-              steps.stream().filter(step -> step.cpuNanos() / Math.max(1, step.limitFactor()) > limitNanos).count());
+              steps.stream()
+                  .filter(step -> step.cpuNanos() / Math.max(1, step.limitFactor()) > limitNanos)
+                  .count());
           steps.stream()
               .limit(EXAMPLES_PER_KIND)
               .forEach(step -> output.println("  " + formatStep(step)));

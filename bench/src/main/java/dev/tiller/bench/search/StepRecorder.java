@@ -106,7 +106,8 @@ final class StepRecorder implements StepListener {
   private <T> T measureCall(String kind, int limitFactor, String subject, Supplier<T> call) {
     long startNanos = THREADS.getCurrentThreadCpuTime() - reportedNanos;
     T result = call.get();
-    addStep(kind, limitFactor, subject, THREADS.getCurrentThreadCpuTime() - reportedNanos - startNanos);
+    addStep(
+        kind, limitFactor, subject, THREADS.getCurrentThreadCpuTime() - reportedNanos - startNanos);
     return result;
   }
 

@@ -2,26 +2,26 @@ package dev.tiller.bench.search;
 
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CordonWorker;
+import dev.tiller.core.model.DownloadReport;
 import dev.tiller.core.model.DrainWorker;
+import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.RevokeWorker;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotDownload;
 import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.server.gateway.BatchWeights;
 import java.time.Duration;
 import java.util.ArrayList;
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
-import dev.tiller.core.state.JobState;
-import dev.tiller.server.gateway.BatchWeights;
-import dev.tiller.core.model.CordonWorker;
-import dev.tiller.core.model.EnrolWorker;
-import dev.tiller.core.model.WorkerBatch;
-import dev.tiller.core.model.SlotDownload;
-import dev.tiller.core.model.DownloadReport;
-import dev.tiller.core.model.Slot;
 import java.util.List;
 import java.util.Map;
 
@@ -143,8 +143,8 @@ final class WorkerActions {
       }
     }
     Lists.partition(reports, BatchWeights.MAX_BATCH_WEIGHT / BatchWeights.REPORT_WEIGHT)
-        .forEach(
-            part -> cluster.workers.queueBatch(WorkerBatch.newBuilder().addAllDownloadReports(part)));
+        .forEach(part ->
+            cluster.workers.queueBatch(WorkerBatch.newBuilder().addAllDownloadReports(part)));
     return "report %d downloads as %s".formatted(reports.size(), status);
   }
 

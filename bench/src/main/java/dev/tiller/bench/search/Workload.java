@@ -82,7 +82,8 @@ final class Workload {
     int actionCount = 4 + draws.drawIndex(8);
     for (int index = 0; index < actionCount; index++) {
       recorder.recordAction(index == 0 ? submitGroup() : draws.drawElement(actions).get());
-      cluster.runRounds(draws.drawElement(WAITS_MS), Math.min(maxEffortMs, draws.drawElement(EFFORTS_MS)));
+      cluster.runRounds(
+          draws.drawElement(WAITS_MS), Math.min(maxEffortMs, draws.drawElement(EFFORTS_MS)));
       if (draws.drawOneIn(8)) {
         recorder.recordAction(exhaustStateBudget());
       }

@@ -27,6 +27,7 @@ class SearchCoverageTest {
         List.of(
             "tiller.JobSpec.restart_id",
             "tiller.Placement.host_volume_namespace",
+            "tiller.Variable.is_argument",
             "tiller.TaskTemplate.content_ids",
             "tiller.TaskTemplate.content_bytes"));
 

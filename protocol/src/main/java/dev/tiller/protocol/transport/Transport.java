@@ -155,10 +155,16 @@ public final class Transport implements AutoCloseable {
 
   /** {@code maxPendingCount} limits the sockets whose peers have not shown a certificate. */
   public Listener openListener(
-      InetSocketAddress address, TlsContext tls, Limits limits, int maxPendingCount, ConnectionHandler.Factory factory)
+      InetSocketAddress address,
+      TlsContext tls,
+      Limits limits,
+      int maxPendingCount,
+      ConnectionHandler.Factory factory)
       throws IOException {
     var serverChannel = new EpollServerSocketChannel();
-    serverChannel.pipeline().addFirst(new HandshakeLimit(serverChannel, maxPendingCount, Runnable::run));
+    serverChannel
+        .pipeline()
+        .addFirst(new HandshakeLimit(serverChannel, maxPendingCount, Runnable::run));
     ChannelFactory<EpollServerSocketChannel> channelFactory = () -> serverChannel;
     ChannelFuture binding =
         new ServerBootstrap()

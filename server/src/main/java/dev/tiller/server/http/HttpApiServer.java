@@ -85,19 +85,22 @@ public final class HttpApiServer implements AutoCloseable {
       20 * RequestLimits.DEFAULT.requestsInFlight();
 
   private final Vertx vertx =
-      Vertx.builder().withTransport(new HandshakeLimitingTransport(this::executeTlsTask)).with(
-          new VertxOptions()
-              .setEventLoopPoolSize(THREAD_COUNT)
-              .setWorkerPoolSize(1)
-              .setInternalBlockingPoolSize(THREAD_COUNT)
-              .setUseDaemonThread(true)
-              .setPreferNativeTransport(true)
-              // The checker reports each pause of the whole process as a blocked event loop.
-              .setMaxEventLoopExecuteTime(Long.MAX_VALUE)
-              .setFileSystemOptions(
-                  new FileSystemOptions()
-                      .setClassPathResolvingEnabled(false)
-                      .setFileCachingEnabled(false))).build();
+      Vertx.builder()
+          .withTransport(new HandshakeLimitingTransport(this::executeTlsTask))
+          .with(
+              new VertxOptions()
+                  .setEventLoopPoolSize(THREAD_COUNT)
+                  .setWorkerPoolSize(1)
+                  .setInternalBlockingPoolSize(THREAD_COUNT)
+                  .setUseDaemonThread(true)
+                  .setPreferNativeTransport(true)
+                  // The checker reports each pause of the whole process as a blocked event loop.
+                  .setMaxEventLoopExecuteTime(Long.MAX_VALUE)
+                  .setFileSystemOptions(
+                      new FileSystemOptions()
+                          .setClassPathResolvingEnabled(false)
+                          .setFileCachingEnabled(false)))
+          .build();
   private final RequestResources resources;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final EventEndpoints events;
@@ -264,9 +267,9 @@ public final class HttpApiServer implements AutoCloseable {
                 vertx
                     .createHttpServer(options)
                     .connectionHandler(connection -> {
- HandshakeLimitingTransport.releaseConnection(connection);
- router.addConnection(connection);
-})
+                      HandshakeLimitingTransport.releaseConnection(connection);
+                      router.addConnection(connection);
+                    })
                     .requestHandler(router)
                     .exceptionHandler(
                         failure -> logger.debug("HTTP connection failed: {}", failure.toString()))

@@ -69,8 +69,7 @@ record WorkerListener(
 
     WorkerHandler(String workerName, Connection connection) {
       this.connection = connection;
-      this.inputBacklog =
-          new BacklogLimit(inputExecutor, MAX_BACKLOG_BYTES);
+      this.inputBacklog = new BacklogLimit(inputExecutor, MAX_BACKLOG_BYTES);
       this.authorization =
           new WorkerAuthorization(
               workerName, Objects.requireNonNull(connection.getPeerCertificate()));
@@ -180,7 +179,8 @@ record WorkerListener(
       // The gateway bounds its own inbox, and the other messages do not queue up.
       if (message.hasInputRequest() && !inputBacklog.tryAdmit(frameBytes)) {
         throw new IOException(
-            "more than %d bytes of input requests wait for their thread".formatted(MAX_BACKLOG_BYTES));
+            "more than %d bytes of input requests wait for their thread"
+                .formatted(MAX_BACKLOG_BYTES));
       }
       if (message.hasStandby() || message.hasRenew()) {
         standby = message.hasStandby();
