@@ -22,7 +22,12 @@ class UnitDemandsTest {
       if (expected.remove(turn) != null) {
         demands.removeDemand(turn);
       } else {
-        Trigger trigger = Trigger.values()[Math.max(0, random.nextInt(-10, 3))];
+        Trigger trigger =
+            switch (random.nextInt(13)) {
+              case 0 -> Trigger.THRESHOLD_REACHED;
+              case 1 -> Trigger.THRESHOLD_MISSED;
+              default -> Trigger.NONE;
+            };
         expected.put(turn, new Demand(random.nextInt(4), random.nextInt(1, 9), trigger));
         demands.addDemand(turn, expected.get(turn).keptCount, expected.get(turn).minCount, trigger);
       }
