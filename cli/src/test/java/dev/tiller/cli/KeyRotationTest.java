@@ -4,10 +4,14 @@ import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.tiller.client.model.CaStage;
+import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.transport.FreePorts;
+import dev.tiller.server.config.Authorities;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -157,6 +161,20 @@ class KeyRotationTest {
               assertThat(file).hasContent(file.toString().contains(".until-") ? oldKey : newKey));
     }
     assertThatTasksRunAndStart();
+  }
+
+  /** N1970. */
+  @Test
+  void serverRefusesACaThatIsNotYetValid() throws Exception {
+    CertificateAuthority current = CertificateAuthority.readFrom(clusterDirectory);
+    new Authorities(current, current, CaStage.FINISH)
+        .writeStage(
+            clusterDirectory,
+            CertificateAuthority.generateAuthority(Instant.now().plus(Duration.ofDays(2))),
+            CaStage.TRUST);
+
+    assertThat(rotateKey("rotate-ca").stderr()).contains("the new CA is valid only from");
+    assertThat(clusterDirectory.resolve("server-1/tls/next-ca")).doesNotExist();
   }
 
   /** N1691. The servers' copy of the key is then the only one. */

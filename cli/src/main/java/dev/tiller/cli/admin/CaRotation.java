@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +64,7 @@ final class CaRotation {
       ServerClients.checkServers(options, files);
       authorities =
           authorities.writeStage(
-              directory, CertificateAuthority.generateAuthority(), CaStage.TRUST);
+              directory, authorities.current().generateSuccessor(Instant.now()), CaStage.TRUST);
     }
     Pem.writeCertificates(files.getCaCertificateFile(), authorities.listTrusted());
     try (var servers = new ServerClients(options, files)) {

@@ -33,9 +33,23 @@ public final class CertificateAuthority {
   }
 
   public static CertificateAuthority generateAuthority() {
+    return generateAuthority(Instant.now());
+  }
+
+  public static CertificateAuthority generateAuthority(Instant now) {
     KeyPair keys = Keys.generateKeyPair();
     return new CertificateAuthority(
-        CertificateSigner.createCaCertificate(keys, Instant.now()), keys.getPrivate());
+        CertificateSigner.createCaCertificate(keys, now), keys.getPrivate());
+  }
+
+  /**
+   * Returns a new CA that is valid whenever this one is. So every machine that accepts this one
+   * accepts the result, even if {@code now} is from a wrong clock.
+   */
+  public CertificateAuthority generateSuccessor(Instant now) {
+    KeyPair keys = Keys.generateKeyPair();
+    return new CertificateAuthority(
+        CertificateSigner.createSuccessorCertificate(keys, certificate, now), keys.getPrivate());
   }
 
   public static CertificateAuthority readFrom(Path directory) throws IOException {

@@ -46,11 +46,22 @@ final class CertificateSigner {
   private CertificateSigner() {}
 
   static X509Certificate createCaCertificate(KeyPair keys, Instant now) {
+    return createCaCertificate(keys, now.minus(MAX_CLOCK_SKEW), now.plus(CA_LIFETIME));
+  }
+
+  static X509Certificate createSuccessorCertificate(
+      KeyPair keys, X509Certificate predecessor, Instant now) {
+    return createCaCertificate(
+        keys,
+        predecessor.getNotBefore().toInstant(),
+        Comparators.max(predecessor.getNotAfter().toInstant(), now.plus(CA_LIFETIME)));
+  }
+
+  private static X509Certificate createCaCertificate(KeyPair keys, Instant start, Instant expiry) {
     var name = new X500Principal("CN=Tiller CA " + HexFormat.of().toHexDigits(RANDOM.nextLong()));
     try {
       X509v3CertificateBuilder builder =
-          createBuilder(
-                  name, name, keys.getPublic(), now.minus(MAX_CLOCK_SKEW), now.plus(CA_LIFETIME))
+          createBuilder(name, name, keys.getPublic(), start, expiry)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
               .addExtension(

@@ -80,7 +80,8 @@ public final class ServerCredentials {
   /**
    * Takes the rotation to {@code target} to {@code stage}, unless it is further.
    *
-   * @throws IllegalStateException if workers may depend on another new CA, or a stage is skipped
+   * @throws IllegalStateException if workers may depend on another new CA, a stage is skipped, or
+   *     {@code target} is not valid now
    */
   public synchronized void advanceRotation(CertificateAuthority target, CaStage stage)
       throws IOException {
@@ -89,6 +90,15 @@ public final class ServerCredentials {
           authorities.stage() == CaStage.TRUST || authorities.stage() == CaStage.FINISH,
           "the server is rotating to another CA; finish that with the directory that began it");
       checkState(stage == CaStage.TRUST, "the server does not trust this CA yet");
+      // The CLI of 0.4.0 dates the CA by its own clock.
+      Instant start = target.getCertificate().getNotBefore().toInstant();
+      Instant expiry = target.getCertificate().getNotAfter().toInstant();
+      checkState(
+          start.isBefore(Instant.now()) && expiry.isAfter(Instant.now()),
+          "the new CA is valid only from %s to %s; delete next-ca in the cluster's directory, and"
+              + " check the clocks",
+          start,
+          expiry);
     }
     if (!authorities.isNext(target) || !authorities.hasReached(stage)) {
       authorities = authorities.writeStage(config.tlsDirectory(), target, stage);
