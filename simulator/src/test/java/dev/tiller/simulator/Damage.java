@@ -5,6 +5,7 @@ import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -17,9 +18,11 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import dev.tiller.core.state.apply.EntryApplier;
 import dev.tiller.core.state.apply.TransactionApplier;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Damages records in one server's memory, or on every server through the log. */
@@ -175,6 +178,23 @@ final class Damage {
 
   private static Transaction createUncheckedTransaction(JobWrite.Builder write) {
     return Transaction.newBuilder().setRepair(true).addJobWrites(write).build();
+  }
+
+  /** From their next start, the servers find another resulting digest in the latest entry. */
+  void falsifyReplayedDigest() {
+    ClusterState state = cluster.getState();
+    // Fewer voters drop such an entry if it is the last.
+    if (state.getClusterInfo().getMembersList().stream().filter(Member::getVoter).count() < 3) {
+      return;
+    }
+    Consumer<Entry.Builder> change =
+        entry -> {
+          if (entry.getDigest() == state.getDigest()
+              && EntryApplier.getHeadAfter(entry.build()).equals(state.getHead())) {
+            entry.setDigest(entry.getDigest() + 1);
+          }
+        };
+    cluster.servers.forEach(server -> server.entryChange = change);
   }
 
   void commitUndecodableEntry(Server leader) {

@@ -21,6 +21,9 @@ final class RandomRun {
   /** From here on, each even seed has gangs and arrays. The others keep their workloads. */
   static final long FIRST_GANG_SEED = 10_000;
 
+  /** A million seeds from here on have an entry whose digest differs in each replay. */
+  static final long FIRST_REPLAY_SEED = 3_000_000;
+
   private RandomRun() {}
 
   /**
@@ -64,6 +67,9 @@ final class RandomRun {
     if (cluster.options.hasSmallBounds()) {
       new HistoryLoad(cluster).scheduleCommands(durationNanos);
     }
+    if (seed / 1_000_000 == FIRST_REPLAY_SEED / 1_000_000) {
+      scheduleDisagreeingReplay(cluster, random.nextLong(durationNanos), keepsQuorum);
+    }
     RandomFaults faults =
         keepsQuorum
             ? createMinorityFaults(cluster, diskFaults)
@@ -101,6 +107,26 @@ final class RandomRun {
       cluster.raftLimits =
           new RaftOptions.Limits(1 << 10, 16 << 10, events.random.nextInt(2 << 10), 16 << 20);
     }
+  }
+
+  /** Without a lasting quorum, most servers restart soon after, while the entry may be the last. */
+  private static void scheduleDisagreeingReplay(
+      Cluster cluster, long delayNanos, boolean keepsQuorum) {
+    EventQueue events = cluster.events;
+    events.scheduleAction(delayNanos, new Damage(cluster)::falsifyReplayedDigest);
+    if (keepsQuorum) {
+      return;
+    }
+    events.scheduleAction(
+        delayNanos + events.random.nextLong(100 * MILLISECOND),
+        () -> {
+          List<Server> restarted =
+              cluster.servers.stream()
+                  .filter(server -> server.isUp() && events.drawPercent(80))
+                  .toList();
+          restarted.forEach(server -> server.crashProcess(true));
+          restarted.forEach(Server::start);
+        });
   }
 
   private static RandomFaults.Scope scheduleOperations(Cluster cluster, long durationNanos) {

@@ -74,6 +74,16 @@ class RandomSeedsTest {
   }
 
   @Test
+  void fixedSeedsWithADisagreeingReplayKeepEveryGuarantee() {
+    assertThat(
+            LongStream.range(0, 70)
+                .parallel()
+                .mapToObj(index -> findFailure(RandomRun.FIRST_REPLAY_SEED + index))
+                .filter(Objects::nonNull))
+        .isEmpty();
+  }
+
+  @Test
   void seedsWithSmallBoundsPassEachOfThem() {
     List<String> fields =
         List.of(

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P1 and P3 when the replay of an acknowledged entry disagrees with its first apply. */
 class ReplayDisagreementTest extends DirectedTest {
@@ -208,6 +209,20 @@ class ReplayDisagreementTest extends DirectedTest {
     assertEpochBegins();
     assertThat(cluster.logChecker.getIncidents(Incident.Kind.HISTORY_FORKED))
         .anyMatch(incident -> incident.getSubject().equals("log"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N1901: the log cannot tell an acknowledged last entry from a damaged leader's",
+      withExceptions = AssertionError.class)
+  void unconfirmedTailSurvivesAnyDisagreement() {
+    writeUnconfirmedEntry(3);
+    cutHistoryBeforeDisputedEntry();
+
+    restartWith(Disagreement.READ_DIGEST, cluster.servers);
+    cluster.runFor(5 * SECOND);
+
+    assertThat(cluster.servers).allMatch(server -> hasJob(server, "disputed"));
   }
 
   private void writeConfirmedEntries(int serverCount) {

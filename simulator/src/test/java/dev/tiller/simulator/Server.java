@@ -47,7 +47,7 @@ final class Server {
   DoubleSupplier replicaSlowdown = () -> 1;
   int proposalLossPercent;
 
-  /** Unless null, changes each committed entry before this server applies it. */
+  /** Unless null, changes each committed entry that this server's later processes apply. */
   Consumer<Entry.Builder> entryChange;
 
   boolean isVoter;

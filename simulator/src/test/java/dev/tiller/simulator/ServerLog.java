@@ -20,10 +20,10 @@ import dev.tiller.server.log.storage.MappedSnapshot;
 import dev.tiller.server.log.storage.SnapshotContent;
 import dev.tiller.server.node.ServerNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Stands between one process's {@link ServerNode} and its production {@link RaftLog}. It reports
@@ -37,6 +37,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   private final ServerNode node;
   private final ServerProcess process;
   private final MutationCheck mutations = new MutationCheck();
+  private final Consumer<Entry.Builder> entryChange;
   private long leadingTerm;
   private List<Member> members = List.of();
 
@@ -54,6 +55,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     this.server = server;
     this.process = process;
     node = process.node;
+    entryChange = server.entryChange;
     raftLog = new RaftLog(options, process, this);
   }
 
@@ -192,7 +194,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     entries.forEach(entry -> recordDelivery(entry.index(), entry.bytes()));
     List<CommittedEntry> passed = entries.subList(skipsNextEntry ? 1 : 0, entries.size());
     skipsNextEntry = false;
-    if (server.entryChange != null) {
+    if (entryChange != null) {
       passed = passed.stream().map(this::changeEntry).toList();
     }
     // The committed log compares single entries on an undamaged state.
@@ -210,10 +212,10 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   private CommittedEntry changeEntry(CommittedEntry committed) {
     try {
       Entry.Builder entry = Entry.newBuilder().mergeFrom(committed.bytes());
-      server.entryChange.accept(entry);
+      entryChange.accept(entry);
       return new CommittedEntry(committed.index(), entry.build().toByteArray());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    } catch (IOException _) {
+      return committed;
     }
   }
 
@@ -231,7 +233,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
 
   @Override
   public void onBacklogged(long index, ByteString entry) {
-    if (server.entryChange == null) {
+    if (entryChange == null) {
       node.onBacklogged(index, entry);
     }
   }

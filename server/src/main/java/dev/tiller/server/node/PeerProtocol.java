@@ -282,6 +282,9 @@ final class PeerProtocol {
     }
     // A follower too needs a confirmed time, in case its clock steps just before it is elected.
     peers.correctWallMillis(context.environment().readWallMillis(), nowNanos);
+    if (barriers.hasPassed()) {
+      replica.verifyTimeline();
+    }
     replica.handleTimers(nowNanos);
     forwarder.handleTimers(getTimeouts(), nowNanos);
     if (!nodeStatus.hasQuorum()) {

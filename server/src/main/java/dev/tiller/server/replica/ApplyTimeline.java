@@ -114,6 +114,16 @@ public final class ApplyTimeline {
             .build();
   }
 
+  /**
+   * Forgets all samples if one is above {@code currentSequence}. They are then of a history that
+   * has gone back, and would make new renewals and commands seem old.
+   */
+  synchronized void clearIfAhead(long currentSequence) {
+    if (!sequencesByTime.isEmpty() && sequencesByTime.lastEntry().getValue() > currentSequence) {
+      clear();
+    }
+  }
+
   synchronized void clear() {
     sequencesByTime.clear();
   }

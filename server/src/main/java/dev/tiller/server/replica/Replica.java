@@ -129,6 +129,11 @@ public final class Replica {
     return timeline.getTimeline().getAgesBySequence(context.environment().readRawNanos());
   }
 
+  /** Call it only after a read barrier has passed, so that the replay has ended. */
+  public void verifyTimeline() {
+    timeline.getTimeline().clearIfAhead(publisher.getState().getSequence());
+  }
+
   public @Nullable Leadership getLeadership() {
     return leadership;
   }
@@ -207,8 +212,7 @@ public final class Replica {
   public Leadership startLeadership(long term, long epoch) {
     firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
-    adoptRepairBetweenEntries(
-        chain.resolveTail(applied, peers.isVoterMajority(id -> id == context.serverId())));
+    adoptRepairBetweenEntries(chain.resolveTail(applied));
     leadership =
         new Leadership(
             context, peers, term, epoch, applied, chain.needsEpoch(), publisher::getState);

@@ -39,4 +39,17 @@ class ApplyTimelineTest {
       assertThat(ApplyTimeline.decode(damaged, 0).createAttestation(1, 0, 0)).isNull();
     }
   }
+
+  @Test
+  void samplesOfAHistoryThatHasGoneBackAttestNothing() {
+    var stored = new ApplyTimeline(0);
+    stored.recordSequence(10, 0);
+    stored.recordSequence(20, 1);
+
+    stored.clearIfAhead(20);
+    assertThat(stored.createAttestation(1, 1000, 2_000_000_000)).isNotNull();
+
+    stored.clearIfAhead(19);
+    assertThat(stored.createAttestation(1, 1000, 2_000_000_000)).isNull();
+  }
 }

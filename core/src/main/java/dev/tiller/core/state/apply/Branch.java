@@ -6,32 +6,40 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.apply.EntryApplier.Cause;
 import org.jspecify.annotations.Nullable;
 
-/** Entries that follow each other and that a replica has not applied, with their effects. */
+/**
+ * An entry that a replica has not applied, and the successors that apply after its effects. A
+ * successor that is rejected too begins a child, which needs a confirmation of its own.
+ */
 final class Branch {
   final long firstIndex;
   final long firstTerm;
+  final long firstSequence;
   final ChainHead start;
-  private final long firstSequence;
-  private final long firstProposedAtMillis;
-  private long lastProposedAtMillis;
+  private final boolean hasStartState;
+  private final EntryApplier.@Nullable Rejected rejection;
+  @Nullable Branch parent;
   private int lastProposerId;
   private ChainHead head;
   private @Nullable ClusterState state;
-  private EntryApplier.@Nullable Rejected firstRejection;
-  private boolean failsOnlyDigests = true;
-  private final boolean hasStartState;
 
   /** {@code startState} is that of the predecessor of {@code first}, or null if it is unknown. */
   Branch(long firstIndex, Entry first, @Nullable ClusterState startState) {
     this.firstIndex = firstIndex;
     firstTerm = first.getTerm();
     firstSequence = first.getSequence();
-    firstProposedAtMillis = first.getProposedAtMs();
     start = first.getPredecessor();
-    head = start;
-    state = startState;
     hasStartState = startState != null;
-    addEntry(first);
+    head = EntryApplier.getHeadAfter(first);
+    lastProposerId = first.getProposerId();
+    EntryApplier.Outcome outcome =
+        startState == null ? null : EntryApplier.applyEntry(startState, first);
+    if (outcome instanceof EntryApplier.Rejected rejected) {
+      rejection = rejected;
+      state = EntryApplier.forceEntry(rejected.state(), first);
+    } else {
+      rejection = null;
+      state = outcome == null ? null : outcome.state();
+    }
   }
 
   ChainHead getHead() {
@@ -43,46 +51,43 @@ final class Branch {
     return state;
   }
 
-  String describeDisagreement() {
-    if (firstRejection != null) {
-      return firstRejection.reason();
-    }
-    return "it follows term=%d sequence=%d".formatted(start.getTerm(), start.getSequence());
+  Branch getRoot() {
+    return parent == null ? this : parent.getRoot();
   }
 
-  void addEntry(Entry entry) {
+  String describeDisagreement() {
+    return rejection != null
+        ? rejection.reason()
+        : "it follows term=%d sequence=%d".formatted(start.getTerm(), start.getSequence());
+  }
+
+  /** Returns the branch that has {@code entry}, which follows the head: this one or a new child. */
+  Branch addEntry(long index, Entry entry) {
+    if (state != null) {
+      if (!(EntryApplier.applyEntry(state, entry) instanceof EntryApplier.Applied applied)) {
+        var child = new Branch(index, entry, state);
+        child.parent = this;
+        return child;
+      }
+      state = applied.state();
+    }
     head = EntryApplier.getHeadAfter(entry);
     lastProposerId = entry.getProposerId();
-    lastProposedAtMillis = entry.getProposedAtMs();
-    if (state == null) {
-      return;
-    }
-    EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, entry);
-    state = outcome.state();
-    if (outcome instanceof EntryApplier.Rejected rejected) {
-      firstRejection = firstRejection == null ? rejected : firstRejection;
-      failsOnlyDigests &= rejected.cause() == Cause.DIGEST;
-      state = EntryApplier.forceEntry(state, entry);
-    }
+    return this;
   }
 
   /**
-   * Returns whether {@code next}, which follows this branch, shows that two replicas have applied
-   * its first entry, or that a later leader has computed the same state from its effects.
+   * Returns whether {@code next}, which follows the head, is of a later leader that has applied
+   * this branch: another server, or one that has computed the same state from its effects.
    */
-  boolean isConfirmedBy(Entry next) {
-    if (next.getConfirmedSequence() >= firstSequence) {
-      return true;
-    }
+  boolean isContinuedBy(Entry next) {
     return next.getTerm() != head.getTerm()
         && (next.getProposerId() != lastProposerId
-            || (state != null
-                && state.digestOffset.unexplained() != 0
-                && next.getBaseDigest() == state.digest));
+            || (failsOnlyDigest() && state != null && next.getBaseDigest() == state.digest));
   }
 
   /** Returns whether {@code peerHead} shows that a second replica has applied the first entry. */
-  boolean isConfirmedBy(int peerId, ChainHead peerHead) {
+  boolean isAppliedBy(int peerId, ChainHead peerHead) {
     return peerId != lastProposerId
         && peerHead.getTerm() == head.getTerm()
         && peerHead.getSequence() >= firstSequence;
@@ -90,16 +95,11 @@ final class Branch {
 
   /** Returns false if no replica can have applied the first entry, whatever its memory held. */
   boolean mayHaveApplied() {
-    return hasStartState
-        && (firstRejection == null || firstRejection.cause() != Cause.PRECONDITION);
+    return hasStartState && (rejection == null || rejection.cause() != Cause.PRECONDITION);
   }
 
-  /** Returns whether an entry has another resulting digest, and all pass every other check. */
-  boolean failsOnlyDigests() {
-    return firstRejection != null && failsOnlyDigests;
-  }
-
-  long getDurationMillis() {
-    return lastProposedAtMillis - firstProposedAtMillis;
+  /** Returns whether the first entry has another resulting digest, and passes every other check. */
+  boolean failsOnlyDigest() {
+    return rejection != null && rejection.cause() == Cause.DIGEST;
   }
 }

@@ -22,8 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replays logs with the digests that 0.3.0 (feature level 3) and 0.4.0 (level 4) have written. */
-class LegacyAuditLogTest {
+/**
+ * Replays logs with wrong digests, such as those of 0.3.0 (feature level 3) and 0.4.0 (level 4).
+ */
+class ChainTrackerTest {
   private static final int CHUNK_COUNT = 100;
 
   /** Keeps its chunks in a list, and sums their digest as those versions did. */
@@ -154,7 +156,7 @@ class LegacyAuditLogTest {
     ClusterState sharedState = leader.proposed.getState();
     leader.putToken("rejected by the others");
     var successor = new LegacyLeader(sharedState, 2, 3);
-    List.of("kept-1", "kept-2", "kept-3").forEach(successor::putToken);
+    List.of("kept-1", "kept-2", "kept-3", "kept-4").forEach(successor::putToken);
 
     ClusterState state = replayLog(snapshot);
 
@@ -171,6 +173,38 @@ class LegacyAuditLogTest {
     new LegacyLeader(snapshot, 2, 3).putToken("unconfirmed");
 
     assertThat(replayLog(snapshot).digest).isEqualTo(leader.proposed.getState().digest);
+  }
+
+  @Test
+  void droppedProposalBeforeTheConfirmationLosesNoEntry() {
+    ClusterState snapshot = createSnapshot(5);
+    var leader = new LegacyLeader(snapshot, 1, 2);
+    List.of("acknowledged", "dropped", "confirming").forEach(leader::putToken);
+    falsifyDigest(0);
+    log.remove(1);
+
+    ClusterState state = replayLog(snapshot);
+
+    assertThat(state.getStoredTokens()).extracting(Token::getHash).containsExactly("acknowledged");
+    assertThat(chain.getMissingEntryReason()).isNull();
+  }
+
+  @Test
+  void confirmationOfAnEntryDoesNotApplyABadSuccessor() {
+    ClusterState snapshot = createSnapshot(5);
+    var leader = new LegacyLeader(snapshot, 1, 2);
+    List.of("acknowledged", "bad", "confirming").forEach(leader::putToken);
+    falsifyDigest(0);
+    falsifyDigest(1);
+
+    ClusterState state = replayLog(snapshot);
+
+    assertThat(state.getStoredTokens()).extracting(Token::getHash).containsExactly("acknowledged");
+    assertThat(chain.hasOpenBranch()).isTrue();
+  }
+
+  private void falsifyDigest(int index) {
+    log.set(index, log.get(index).toBuilder().setDigest(index + 1).build());
   }
 
   /** Merges and partitions whatever it can, as a server does with a long log. */
