@@ -14,6 +14,7 @@ before the rename, in a directory that tasks must see. Hiding the file's directo
 **Failed attempts.** I covered the file's directory with an overlay whose top layer held an empty file of that name. The replaced file
 stayed hidden. But a replaced sibling kept its old content, an added one stayed absent, and a mount below the directory disappeared. For a
 file in `/etc`, that would freeze `resolv.conf`. Hiding the whole directory instead would remove `/etc` from every task.
+[A later entry](hidden-path-covers.md) considers Landlock, fanotify and inotify, and describes the present covers.
 
 **Test.** `SandboxTest.replacedHiddenPathsAreHiddenAgain` failed without the fix. `hiddenFileStaysHiddenWhenItIsReplaced` pauses the supervisor, and is expected to fail.
 

@@ -90,11 +90,11 @@ final class DetectionCache {
     Thread.ofPlatform().daemon().name("detection").start(detection);
     try {
       try {
-        return Uninterruptibles.getUninterruptibly(detection, timeout);
+        return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(detection, timeout));
       } catch (TimeoutException _) {
         if (fallback == null) {
           logger.info("waiting for the detection of {}", key);
-          return Uninterruptibles.getUninterruptibly(detection);
+          return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(detection));
         }
         timeout = SHORT_TIMEOUT;
         logger.warn("the detection of {} is slow; its earlier result stays", key);

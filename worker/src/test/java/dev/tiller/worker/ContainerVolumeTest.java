@@ -94,8 +94,9 @@ final class ContainerVolumeTest {
     for (String members : List.of("run", "run data/settings data/table", "run other")) {
       TaskLaunch.Builder launch =
           createTask(21, "", "grep -r . data/* || :; echo mine >data/settings");
-      String script = "mkdir -p data; echo seed | tee %s; tar cf result %s";
-      byte[] archive = createFile(directory, script.formatted(members, members));
+      String script =
+          "mkdir -p data; echo seed | tee %s; tar cf result %s".formatted(members, members);
+      byte[] archive = createFile(directory, script);
       launch.getTemplateBuilder().addArtifacts(server.serveArtifact(lastTaskId + ".tar", archive));
       outputs.add(runSuccessfully(launch));
     }

@@ -1,6 +1,5 @@
 package dev.tiller.worker.supervisor.sandbox;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,8 +51,9 @@ final class HiddenPathResolver {
                 }
                 return unresponsive.isEmpty() ? visited : null;
               });
-      return new HiddenPath(
-          Iterables.getFirst(unresponsive, resolution.path()), !unresponsive.isEmpty());
+      return unresponsive.isEmpty()
+          ? new HiddenPath(resolution.path(), false)
+          : new HiddenPath(unresponsive.getFirst(), true);
     } catch (IOException _) {
       // A cycle of links leads to no file.
       return new HiddenPath(path, false);
