@@ -22,6 +22,8 @@ import java.util.Map;
  * @param renewals how many renewals can be in flight
  * @param requests how many requests for promises can be in flight
  * @param isOldWorker whether the worker ignores deferred leases
+ * @param isRaised whether {@code maxLease} has just replaced {@code nextMaxLease}, so that a
+ *     recovery may know only the latter
  */
 record LeaseBounds(
     int voters,
@@ -39,7 +41,8 @@ record LeaseBounds(
     int extraPromises,
     int renewals,
     int requests,
-    boolean isOldWorker) {
+    boolean isOldWorker,
+    boolean isRaised) {
 
   /** An event that may occur once, at any time. */
   enum Transition {
@@ -78,7 +81,8 @@ record LeaseBounds(
             removeNumber(settings, "extraPromises", 0),
             removeNumber(settings, "renewals", 1),
             removeNumber(settings, "requests", 1),
-            Boolean.parseBoolean(removeText(settings, "oldWorker", "false")));
+            Boolean.parseBoolean(removeText(settings, "oldWorker", "false")),
+            Boolean.parseBoolean(removeText(settings, "raised", "false")));
     if (!settings.isEmpty()) {
       throw new IllegalArgumentException("unknown settings=" + settings.keySet());
     }

@@ -34,6 +34,15 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     HAS_FORMER_VOTERS,
     RECORD,
 
+    /** Whether a renewal has said that the worker counts no promise under the former terms. */
+    IS_RELEASED,
+
+    /** With {@link LeaseBounds#isRaised}: whether every member has stored the higher max_lease. */
+    IS_MAX_LEASE_STORED,
+
+    /** With {@link LeaseBounds#isRaised}: whether the terms have the higher limit. */
+    IS_LIMIT_RAISED,
+
     /** For each task, whether it is placed, and whether a renewal has followed that. */
     LEASE_RECORD,
 
@@ -61,6 +70,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     MESSAGE_GENERATION,
     MESSAGE_ABSENT_TASKS,
     MESSAGE_LEASED_TASKS,
+    MESSAGE_RELEASES,
 
     /** For each request for promises, the ticks until its promises end, or 0 if there is none. */
     REQUEST_TICKS,
@@ -202,10 +212,16 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
 
   private void addRenewalSteps(ModelState<Field> state, int message, StateSearch<Field> search) {
     // This loses the renewal or the grant that had the same index.
+    ModelState<Field> removed = removeMessage(state, message);
+    int releases = hasLeftFormerTerms(removed) ? 1 : 0;
     search.addStep(
-        "renew", message, removeMessage(state, message).set(MESSAGE_STAGE, message, SENT));
+        "renew",
+        message,
+        removed.set(MESSAGE_STAGE, message, SENT).set(MESSAGE_RELEASES, message, releases));
     if (state.get(MESSAGE_STAGE, message) == SENT) {
       ModelState<Field> next = state.copyState().set(RENEWAL_AGE, 0);
+      next.set(IS_RELEASED, state.get(IS_RELEASED) | state.get(MESSAGE_RELEASES, message))
+          .set(MESSAGE_RELEASES, message, 0);
       int absentTasks = 0;
       int leasedTasks = 0;
       for (int task = 0; task < taskCount; task++) {
@@ -235,6 +251,21 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     }
   }
 
+  /** Returns the worker's opinion. */
+  private boolean hasLeftFormerTerms(ModelState<Field> state) {
+    boolean isGrantPending = false;
+    for (int message = 0; message < bounds.renewals(); message++) {
+      isGrantPending |=
+          state.get(MESSAGE_STAGE, message) != 0
+              && state.get(MESSAGE_AGE, message) <= state.get(GRANT_AGE);
+    }
+    return bounds.promise() > 0
+        && state.get(HAS_FORMER_VOTERS) != 0
+        && (state.get(GRANT_GENERATION) == 1 || !rules.contains(RELEASE_ONLY_UNDER_NEW_TERMS))
+        && !(isGrantPending && rules.contains(RELEASE_ONLY_WITHOUT_PENDING_GRANT))
+        && !(state.get(PROMISED_TICKS) > 0 && rules.contains(RELEASE_ONLY_AFTER_PROMISES));
+  }
+
   private ModelState<Field> honorGrant(ModelState<Field> state, int message, int generation) {
     ModelState<Field> next =
         removeMessage(state, message).set(GRANT_AGE, state.get(MESSAGE_AGE, message));
@@ -255,6 +286,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     return state
         .copyState()
         .set(MESSAGE_STAGE, message, 0)
+        .set(MESSAGE_RELEASES, message, 0)
         .set(MESSAGE_AGE, message, 0)
         .set(MESSAGE_GENERATION, message, 0)
         .set(MESSAGE_LEASED_TASKS, message, 0)
@@ -332,12 +364,18 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
               ? state.get(REQUEST_TICKS, request)
               : bounds.promise();
       if (rules.contains(LIMIT_PROMISES_TO_MAX_LEASE)) {
-        ticks = Math.min(ticks, bounds.getMaxLease(generation) - state.get(GRANT_AGE));
+        ticks = Math.min(ticks, getLimit(state, generation) - state.get(GRANT_AGE));
       }
       if (ticks > state.get(PROMISED_TICKS)) {
         search.addStep("extend", request, withoutRequest.set(PROMISED_TICKS, ticks));
       }
     }
+  }
+
+  /** The worst case is that every grant carries a raised limit. */
+  private int getLimit(ModelState<Field> state, int generation) {
+    boolean awaitsRaise = bounds.isRaised() && state.get(IS_LIMIT_RAISED) == 0;
+    return bounds.getMaxLease(awaitsRaise ? 1 : generation);
   }
 
   private ModelState<Field> setRequestTicks(ModelState<Field> next, int request, int ticks) {
@@ -353,6 +391,13 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
         "restart",
         server,
         rules.contains(RAISE_FLOOR_AT_START)
+            ? raiseFloor(state.copyState(), server)
+            : state.copyState().set(FLOOR_AGE, server, getPromiseExpiry()));
+    // A restored memory can have any earlier floor, but none of its connections survives.
+    search.addStep(
+        "restore memory",
+        server,
+        rules.contains(RAISE_FLOOR_AT_CONNECTION)
             ? raiseFloor(state.copyState(), server)
             : state.copyState().set(FLOOR_AGE, server, getPromiseExpiry()));
     if (state.get(CLEARANCE, server) == FLOOR_ATTESTED
@@ -439,7 +484,7 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
     for (int server = 0; server < serverCount; server++) {
       cleared |= state.get(CLEARANCE, server) == CLEARED ? 1 << server : 0;
     }
-    if (state.get(HAS_FORMER_VOTERS) != 0) {
+    if (state.get(HAS_FORMER_VOTERS) != 0 && state.get(IS_RELEASED) == 0) {
       // The voters of a lost history are unknown.
       boolean isBlocked =
           isNewEpoch(state)
@@ -456,6 +501,13 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
 
   private void addTransitionSteps(ModelState<Field> state, StateSearch<Field> search) {
     if (state.get(GENERATION) == 0) {
+      if (bounds.isRaised()) {
+        search.addStep("store max_lease", state.copyState().set(IS_MAX_LEASE_STORED, 1));
+        if (state.get(IS_MAX_LEASE_STORED) != 0
+            || !rules.contains(RAISE_LIMIT_ONCE_STORED_BY_ALL)) {
+          search.addStep("raise limit", state.copyState().set(IS_LIMIT_RAISED, 1));
+        }
+      }
       ModelState<Field> next = state.copyState().set(GENERATION, 1);
       switch (bounds.transition()) {
         case NONE -> {}
@@ -467,11 +519,14 @@ final class LeaseModel implements StateSearch.Model<LeaseModel.Field> {
       }
       return;
     }
-    int maxLease = bounds.getMaxLease(rules.contains(KEEP_FORMER_MAX_LEASE) ? 0 : 1);
+    boolean isMaxLeaseKnown = !bounds.isRaised() || state.get(IS_MAX_LEASE_STORED) != 0;
+    int maxLease =
+        bounds.getMaxLease(isMaxLeaseKnown && rules.contains(KEEP_FORMER_MAX_LEASE) ? 0 : 1);
     if (state.get(HAS_FORMER_VOTERS) != 0
         && isAttested(state, state.get(TRANSITION_AGE), maxLease + bounds.drift())) {
       // After a recovery, this is also the end of the hold.
-      ModelState<Field> next = state.copyState().set(HAS_FORMER_VOTERS, 0).set(TRANSITION_AGE, 0);
+      ModelState<Field> next =
+          state.copyState().set(HAS_FORMER_VOTERS, 0).set(TRANSITION_AGE, 0).set(IS_RELEASED, 0);
       for (int task = 0; task < taskCount; task++) {
         if (next.get(RECORD, task) == FORGOTTEN) {
           next.set(RECORD, task, REPLACEABLE);
