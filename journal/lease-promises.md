@@ -187,6 +187,8 @@ By arithmetic a healthy worker is now visited about every 3.5 s, a fourteenth as
 
 ## Not covered
 
+Later entries change some of this: [former terms](bug-N1000-former-terms.md), [floors for each worker](bug-N1642-promises-postpone-all-losses.md), [false floors](bug-U1-U2-false-floors.md) and [a raised limit](bug-U3-raised-max-lease.md).
+
 - The code, and Raft: the log is one atomic object. Apply trusts the leader for the order in rule 10, as it does for the origin of attestations.
 - Attestations are derived from the true age, not sent. That is the worst case of a lagging voter or a lost timeline, and leaves out mistakes in `ApplyTimeline`.
 - Two transitions in one run, such as two changes of the voters; more than two tasks; a second worker; agent restarts; incarnations of workers.

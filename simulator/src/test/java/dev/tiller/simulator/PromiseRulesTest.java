@@ -14,6 +14,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.ServerIdentity;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.promises.ClearanceRounds;
 import dev.tiller.server.promises.ClearanceRounds.Answer;
@@ -36,7 +37,7 @@ class PromiseRulesTest {
     IntStream.of(1, 2, 3)
         .forEach(id -> info.addMembers(Member.newBuilder().setId(id).setVoter(true)));
     commitInfo(info);
-    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), MAX_LEASE_MILLIS);
+    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), MAX_LEASE_MILLIS, () -> true);
   }
 
   @Test
@@ -74,10 +75,35 @@ class PromiseRulesTest {
 
   @Test
   void lossNeedsAMajorityOfTheFormerVotersToo() {
-    PromiseTermChanges.recordTerms(proposed, createVoters(2, 3, 4), MAX_LEASE_MILLIS);
+    PromiseTermChanges.recordTerms(proposed, createVoters(2, 3, 4), MAX_LEASE_MILLIS, () -> true);
 
     assertThat(isClearedBy(3, 4)).isFalse();
     assertThat(isClearedBy(2, 3)).isTrue();
+  }
+
+  @Test
+  void releaseCoversOneIncarnationAndOnlyTheTermsThatItHasLeft() {
+    commitInfo(getInfo().toBuilder().setFeatureLevel(5));
+    var _ = proposed.sealDraft();
+    PromiseTermChanges.recordTerms(proposed, createVoters(2, 3, 4), MAX_LEASE_MILLIS, () -> true);
+    long changeSequence = proposed.getSequence();
+    var _ = proposed.sealDraft();
+    PromiseTermChanges.recordTerms(proposed, createVoters(3, 4, 5), MAX_LEASE_MILLIS, () -> true);
+
+    PromiseTermChanges.releaseWorkers(
+        proposed,
+        List.of(
+            WorkerSession.newBuilder().setWorkerId(15).setTermsSequence(changeSequence).build()));
+
+    assertThat(Promises.getTermsSequence(getInfo(), 14)).isZero();
+    assertThat(Promises.getTermsSequence(getInfo(), 15)).isEqualTo(changeSequence);
+    ClusterInfo terms = Promises.removeFormerTerms(getInfo(), changeSequence);
+    assertThat(Promises.isCleared(terms, ATTESTATIONS, createRound(3, 4))).isTrue();
+    assertThat(Promises.isCleared(terms, ATTESTATIONS, createRound(4, 5))).isFalse();
+
+    PromiseTermChanges.revokeRelease(proposed, 15);
+
+    assertThat(Promises.getTermsSequence(getInfo(), 15)).isZero();
   }
 
   @Test
@@ -92,7 +118,7 @@ class PromiseRulesTest {
 
   @Test
   void holdCoversTheLimitOfALoweredMaxLease() {
-    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), 20_000);
+    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), 20_000, () -> true);
     beginEpoch(20_000);
 
     assertThat(getInfo().getHoldMs()).isEqualTo(MAX_LEASE_MILLIS);
@@ -112,7 +138,7 @@ class PromiseRulesTest {
     commitInfo(getInfo().toBuilder().setFeatureLevel(3).clearPromiseTerms());
     beginEpoch(MAX_LEASE_MILLIS);
     commitInfo(getInfo().toBuilder().setFeatureLevel(4));
-    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), MAX_LEASE_MILLIS);
+    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), MAX_LEASE_MILLIS, () -> true);
 
     assertThat(isClearedBy(1, 2, 3)).isFalse();
   }
@@ -120,14 +146,14 @@ class PromiseRulesTest {
   @Test
   void clusterAtLevel3HasNoTerms() {
     commitInfo(getInfo().toBuilder().setFeatureLevel(3).clearPromiseTerms());
-    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), MAX_LEASE_MILLIS);
+    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), MAX_LEASE_MILLIS, () -> true);
 
     assertThat(getInfo().hasPromiseTerms()).isFalse();
   }
 
   @Test
   void limitIsAtMostOneHour() {
-    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), 86_400_000);
+    PromiseTermChanges.recordTerms(proposed, createVoters(1, 2, 3), 86_400_000, () -> true);
 
     assertThat(getInfo().getPromiseTerms().getLimitMs()).isEqualTo(3_600_000);
   }
@@ -135,11 +161,15 @@ class PromiseRulesTest {
   private ClearedAttestations findClearedRound(
       ClearanceRounds rounds, long firstId, long secondId) {
     List<Clearance> clearances = createRound(1, 2).getClearancesList();
-    return rounds.findClearedRound(
-        getInfo(),
-        List.of(
-            new Answer(firstId, clearances.getFirst()),
-            new Answer(secondId, clearances.getLast())));
+    return rounds
+        .listAnsweredRounds(
+            List.of(
+                new Answer(firstId, clearances.getFirst()),
+                new Answer(secondId, clearances.getLast())))
+        .stream()
+        .filter(round -> round.isSufficient(getInfo()))
+        .findFirst()
+        .orElse(ClearedAttestations.NONE);
   }
 
   private boolean isClearedBy(int... serverIds) {

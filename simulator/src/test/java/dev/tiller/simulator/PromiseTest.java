@@ -12,13 +12,13 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases outlast a log that commits nothing while a majority answers, and P3 holds meanwhile. */
 class PromiseTest extends DirectedTest {
@@ -277,13 +277,17 @@ class PromiseTest extends DirectedTest {
   void lossWaitsForTheLimitIfTheFormerVotersCannotClearIt() {
     startCluster(1, 2);
     runJob(Jobs.createService("service", 1));
+    // The worker keeps renewing, but never learns of the new voters.
+    Machine machine = getRunning("service").getFirst().machine;
+    machine.dropsMessage = GatewayMessage::hasGrant;
     cluster.operator.addServer(0, true);
     cluster.operator.addServer(0, true);
-    cluster.runUntilSettled();
-    cluster.runFor(3 * SECOND);
+    cluster.runFor(6 * SECOND);
+    assertThat(cluster.getState().getClusterInfo().getPromiseTerms().getVotersCount()).isEqualTo(3);
     Server founder = cluster.getServer(1);
     founder.crashProcess(true);
-    Runnable resume = getRunning("service").getFirst().machine.pauseAgent();
+    Runnable resume = machine.pauseAgent();
+    machine.dropsMessage = _ -> false;
 
     long waitNanos =
         cluster.runUntil(
@@ -296,9 +300,6 @@ class PromiseTest extends DirectedTest {
 
   /** Its later grants have the new voters, so the former ones can promise it nothing. */
   @Test
-  @ExpectedToFail(
-      value = "N1000: the servers do not know which terms a worker has, and wait for max_lease",
-      withExceptions = AssertionError.class)
   void workerThatRenewedUnderTheNewVotersIsReplacedAfterItsLease() {
     startCluster(1, 2);
     runJob(Jobs.createService("service", 1));
@@ -316,6 +317,113 @@ class PromiseTest extends DirectedTest {
     resume.run();
 
     assertThat(runCount).isEqualTo(2);
+  }
+
+  /** A promise can outlast a later grant, so the worker must not be released while it has one. */
+  @Test
+  void workerIsReleasedFromTheFormerTermsOnlyAfterItsPromisesHaveEnded() {
+    Runnable resume = startOnPromises();
+    int workerId = getJob("service").slots().get(0).getTask().getWorkerId();
+    resume.run();
+    cluster.operator.addServer(0, true);
+    execute(Jobs.putJob(setLease(Jobs.createSystemJob("frequent"), 5_000)));
+
+    long waitNanos =
+        cluster.runUntil(
+            "the worker is released",
+            20 * SECOND,
+            () -> Promises.getTermsSequence(cluster.getState().getClusterInfo(), workerId) != 0);
+
+    assertThat(waitNanos).isGreaterThan(PROMISE_NANOS - 2 * SECOND);
+  }
+
+  /** Each grant arrives after the next renewal has been sent, which an older state might grant. */
+  @Test
+  void workerWithAPendingRenewalIsNotReleasedFromTheFormerTerms() {
+    Machine machine = startOneTask().machine;
+    int workerId = getJob("service").slots().get(0).getTask().getWorkerId();
+    var grantCount = new AtomicInteger();
+    machine.dropsMessage =
+        message ->
+            message.hasGrant()
+                && message.getGrant().getPromiseTerms().getVotersCount() == 4
+                && grantCount.incrementAndGet() > 1;
+    var termsSequencesByRequest = new HashMap<Long, Long>();
+    for (Server server : cluster.servers) {
+      Faults.filterBatches(
+          server,
+          forwarded -> {
+            forwarded.getCommand().getWorkerBatch().getRenewalsList().stream()
+                .filter(renewal -> renewal.getWorkerId() == workerId)
+                .forEach(renewal ->
+                    termsSequencesByRequest.put(
+                        renewal.getRequestId(), renewal.getTermsSequence()));
+            return forwarded;
+          });
+    }
+    cluster.operator.addServer(0, true);
+    cluster.runUntil("four grants", 30 * SECOND, () -> grantCount.get() >= 4);
+    machine.dropsMessage = _ -> false;
+
+    long changeSequence =
+        cluster.getState().getClusterInfo().getFormerPromiseTerms(0).getSequence();
+    assertThat(termsSequencesByRequest.values())
+        .filteredOn(sequence -> sequence >= changeSequence)
+        .hasSize(1);
+  }
+
+  @Test
+  void tasksOfASupersededIncarnationThatHadLeftTheFormerTermsAreReplacedAfterTheirLease() {
+    startCluster(1, 2);
+    runJob(Jobs.createService("service", 1));
+    cluster.operator.addServer(0, true);
+    cluster.operator.addServer(0, true);
+    cluster.runUntilSettled();
+    cluster.runFor(15 * SECOND);
+    Server founder = cluster.getServer(1);
+    founder.crashProcess(true);
+    Machine machine = getRunning("service").getFirst().machine;
+    machine.crashMachine();
+    machine.start();
+
+    cluster.runUntil("the replacement starts", 40 * SECOND, () -> getRuns("service").size() == 2);
+    founder.start();
+  }
+
+  /** The voter may have been restored with a memory from before its last promise. */
+  @Test
+  void voterClearsNothingUntilItsConnectionToTheLeaderIsAsOldAsAPromise() {
+    Runnable resume = startOneTask().machine.pauseAgent();
+    Server leader = cluster.findLeader();
+    cluster.runFor(15 * SECOND);
+    cluster.getFollowers().forEach(follower -> follower.getNode().onPeerConnected(leader.id));
+
+    long waitNanos =
+        cluster.runUntil(
+            "the replacement starts", 13 * SECOND, () -> getRuns("service").size() == 2);
+
+    assertThat(waitNanos).isGreaterThan(PROMISE_NANOS);
+    resume.run();
+  }
+
+  /** The server that is cut off could be the only survivor of a forced recovery. */
+  @Test
+  void limitRisesOnlyOnceEveryMemberHasStoredTheHigherMaxLease() {
+    startCluster(5, 1);
+    Runnable heal = faults.isolateHost(getFollower().hostId);
+    cluster.maxLeaseMillis = 2 * MAX_LEASE_MILLIS;
+    changeLeader();
+    cluster.runFor(5 * SECOND);
+    assertThat(cluster.getState().getClusterInfo().getPromiseTerms().getLimitMs())
+        .isEqualTo(MAX_LEASE_MILLIS);
+
+    heal.run();
+    cluster.runUntil(
+        "the limit rises",
+        10 * SECOND,
+        () ->
+            cluster.getState().getClusterInfo().getPromiseTerms().getLimitMs()
+                == 2 * MAX_LEASE_MILLIS);
   }
 
   @Test

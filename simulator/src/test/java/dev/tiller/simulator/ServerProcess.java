@@ -311,6 +311,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
       threads
           .get(Component.REPLICA)
           .chargeWork(message.getCommands().getCommandsCount() * cluster.costs.commandNanos());
+      floorChecker.recordReceived(message);
       node.onPeerMessage(sender.getId(), message);
     }
   }

@@ -108,6 +108,28 @@ class SlowDisksTest extends DirectedTest {
     }
   }
 
+  /**
+   * N1642. The short lease ends before its renewal commits, so its worker always needs promises.
+   */
+  @Test
+  void promisesToOneWorkerPostponeNoLossOfAnother() {
+    startCluster(3, 3);
+    runJob(Jobs.createService("service", 1));
+    Machine dead = getRunning("service").getFirst().machine;
+    runJob(setLease(Jobs.createSystemJob("bystander"), 5_000));
+    cluster.servers.forEach(server -> server.disk.syncNanos = 800 * MILLISECOND);
+    cluster.runFor(10 * SECOND);
+    dead.crashMachine();
+
+    cluster.runUntil("the replacement starts", 35 * SECOND, () -> getRuns("service").size() == 2);
+
+    assertThat(cluster.servers)
+        .anyMatch(server -> server.getNode().getStatus().findPromiseRemainingMillis().isPresent());
+    assertThat(getRunning("bystander")).hasSize(2);
+    cluster.servers.forEach(server -> server.disk.syncNanos = 0);
+    dead.start();
+  }
+
   private void startWithSlowDisks(int serverCount, long syncMillis) {
     startCluster(serverCount, 2);
     runJob(Jobs.createService("service", 4));

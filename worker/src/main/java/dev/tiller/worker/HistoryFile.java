@@ -1,7 +1,10 @@
 package dev.tiller.worker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Joiner;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.protocol.tls.Credentials;
@@ -28,10 +31,12 @@ import org.slf4j.LoggerFactory;
 final class HistoryFile implements HistoryStore, Closeable {
   private static final Logger logger = LoggerFactory.getLogger(HistoryFile.class);
   private static final String FORMAT =
-      "version=1 ca=%s generation=%s term_mark=%s sequence=%s servers=%s\n";
+      "version=2 ca=%s generation=%s term_mark=%s sequence=%s task_id_floor=%s former_id_base=%s servers=%s\n";
   private static final Pattern GATEWAY = Pattern.compile("([^,]+):(\\d+)");
   private static final Pattern CONTENT =
-      Pattern.compile(FORMAT.formatted("(\\p{XDigit}+)", "(\\d+)", "(-?\\d+)", "(\\d+)", "(.*)"));
+      Pattern.compile(
+          "version=[12] ca=(\\p{XDigit}+) generation=(\\d+) term_mark=(-?\\d+) sequence=(\\d+)"
+              + "(?: task_id_floor=(\\d+) former_id_base=(\\d+))? servers=(.*)\n");
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -41,8 +46,9 @@ final class HistoryFile implements HistoryStore, Closeable {
       Thread.ofPlatform().name("history-writer").daemon().unstarted(this::writeChanges);
 
   // Guarded by this.
-  private HistoryPosition position;
+  private HistoryPosition position = HistoryPosition.getDefaultInstance();
   private List<GatewayAddress> gateways = List.of();
+  private long formerIdBase;
   private boolean isDirty;
   private boolean isClosed;
 
@@ -50,7 +56,7 @@ final class HistoryFile implements HistoryStore, Closeable {
     file = getFile(directory);
     Path caFile = directory.getTlsDirectory().resolve(Credentials.CA_CERTIFICATE_FILE);
     caHash = Hashing.sha256().hashBytes(Files.readAllBytes(caFile)).toString();
-    position = loadFile();
+    loadFile();
   }
 
   /** The worker must have enrolled. */
@@ -67,9 +73,22 @@ final class HistoryFile implements HistoryStore, Closeable {
         : List.of();
   }
 
-  static void deleteFile(WorkerDirectory directory) throws IOException {
-    Files.deleteIfExists(getFile(directory));
-    FileSync.syncPath(directory.root());
+  /** Forgets the followed history and its servers. The worker must have enrolled. */
+  static void resetFile(WorkerDirectory directory) throws IOException {
+    var stored = new HistoryFile(directory);
+    stored.leaveHistory();
+    PrivateFiles.writeString(stored.file, stored.formatContent());
+  }
+
+  private synchronized void leaveHistory() {
+    formerIdBase = Longs.max(formerIdBase, position.getGeneration(), position.getTaskIdFloor());
+    position = HistoryPosition.getDefaultInstance();
+    gateways = List.of();
+  }
+
+  @Override
+  public synchronized long getFormerIdBase() {
+    return formerIdBase;
   }
 
   @Override
@@ -111,52 +130,56 @@ final class HistoryFile implements HistoryStore, Closeable {
     return directory.root().resolve("history");
   }
 
-  /** Sets {@link #gateways}, and returns the position. */
-  private HistoryPosition loadFile() {
-    HistoryPosition.Builder stored = HistoryPosition.newBuilder();
+  private void loadFile() {
     try {
       if (Files.exists(file)) {
         FileSync.syncWithAncestors(file);
         Matcher fields = CONTENT.matcher(Files.readString(file));
         if (!fields.matches()) {
-          throw new IOException("the content is not in format version 1");
+          throw new IOException("the content is not in format version 1 or 2");
         }
-        if (fields.group(1).equals(caHash)) {
-          stored
-              .setGeneration(Long.parseLong(fields.group(2)))
-              .setTermMarkId(Long.parseLong(fields.group(3)))
-              .setSequence(Long.parseLong(fields.group(4)));
-          gateways =
-              GATEWAY
-                  .matcher(fields.group(5))
-                  .results()
-                  .map(
-                      match -> new GatewayAddress(match.group(1), Integer.parseInt(match.group(2))))
-                  .toList();
+        position =
+            HistoryPosition.newBuilder()
+                .setGeneration(Long.parseLong(fields.group(2)))
+                .setTermMarkId(Long.parseLong(fields.group(3)))
+                .setSequence(Long.parseLong(fields.group(4)))
+                .setTaskIdFloor(Long.parseLong(requireNonNullElse(fields.group(5), "0")))
+                .build();
+        formerIdBase = Long.parseLong(requireNonNullElse(fields.group(6), "0"));
+        gateways =
+            GATEWAY
+                .matcher(fields.group(7))
+                .results()
+                .map(match -> new GatewayAddress(match.group(1), Integer.parseInt(match.group(2))))
+                .toList();
+        if (!fields.group(1).equals(caHash)) {
+          leaveHistory();
         }
       }
     } catch (IOException | NumberFormatException e) {
       logger.warn(
           "cannot read {}, so the first server decides the history: {}", file, e.toString());
-      stored.clear();
+      leaveHistory();
     }
-    return stored.build();
+  }
+
+  private synchronized String formatContent() {
+    return FORMAT.formatted(
+        caHash,
+        position.getGeneration(),
+        position.getTermMarkId(),
+        position.getSequence(),
+        position.getTaskIdFloor(),
+        formerIdBase,
+        Joiner.on(',').join(gateways));
   }
 
   private void writeChanges() {
     boolean isFailing = false;
     try {
       while (awaitChange()) {
-        HistoryPosition latest = getPosition();
         try {
-          PrivateFiles.writeString(
-              file,
-              FORMAT.formatted(
-                  caHash,
-                  latest.getGeneration(),
-                  latest.getTermMarkId(),
-                  latest.getSequence(),
-                  Joiner.on(',').join(getGateways())));
+          PrivateFiles.writeString(file, formatContent());
           isFailing = false;
         } catch (IOException e) {
           if (!isFailing) {

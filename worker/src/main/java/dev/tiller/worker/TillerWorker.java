@@ -100,7 +100,7 @@ public final class TillerWorker implements AutoCloseable {
         Credentials.readFrom(directory.getTlsDirectory()).caCertificate().getPublicKey();
     settings = detected.toBuilder().setCaPublicKey(ByteString.copyFrom(caKey.getEncoded())).build();
     if (resetsHistory) {
-      HistoryFile.deleteFile(directory);
+      HistoryFile.resetFile(directory);
     }
     historyFile = resources.register(HistoryFile.open(directory));
     historyStore.set(historyFile);

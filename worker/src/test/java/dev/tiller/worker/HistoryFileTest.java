@@ -37,7 +37,7 @@ class HistoryFileTest {
   void nextAgentContinuesFromTheStoredPositionUntilItIsReset() throws IOException {
     assertThat(readPosition()).isEqualTo(POSITION);
 
-    HistoryFile.deleteFile(directory);
+    HistoryFile.resetFile(directory);
 
     assertThat(readPosition()).isEqualTo(HistoryPosition.getDefaultInstance());
   }
@@ -64,6 +64,35 @@ class HistoryFileTest {
     writeCa("second");
 
     assertThat(readPosition()).isEqualTo(HistoryPosition.getDefaultInstance());
+  }
+
+  /** N1975. */
+  @Test
+  void highestIdOfTheHistoriesThatTheWorkerHasLeftIsKept() throws IOException {
+    writeCa("second");
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      assertThat(file.getFormerIdBase()).isEqualTo(7);
+      file.storePosition(POSITION.toBuilder().setTaskIdFloor(500).build());
+      await().until(() -> Files.readString(root.resolve("history")).contains("=500"));
+    }
+    HistoryFile.resetFile(directory);
+    writeCa("third");
+
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      assertThat(file.getFormerIdBase()).isEqualTo(500);
+    }
+  }
+
+  @Test
+  void formatVersion1IsRead() throws IOException {
+    Path path = root.resolve("history");
+    Files.writeString(
+        path,
+        Files.readString(path)
+            .replace("version=2", "version=1")
+            .replace(" task_id_floor=0 former_id_base=0", ""));
+
+    assertThat(readPosition()).isEqualTo(POSITION);
   }
 
   @Test

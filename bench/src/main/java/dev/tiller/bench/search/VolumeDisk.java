@@ -51,6 +51,7 @@ final class VolumeDisk {
           new VolumeSync(
               workerName,
               incarnation,
+              0,
               message -> message.getVolumeManifests().getManifestsList().forEach(this::putVolume));
       sync.recordInventory(inventory.build());
     }

@@ -6,6 +6,7 @@ import dev.tiller.core.controller.commands.CommandConditions;
 import dev.tiller.core.controller.commands.CommandRecords;
 import dev.tiller.core.controller.commands.Commands;
 import dev.tiller.core.controller.commands.DownloadReports;
+import dev.tiller.core.controller.commands.EarlierTaskReports;
 import dev.tiller.core.controller.commands.IdentityProviders;
 import dev.tiller.core.controller.commands.JobCommands;
 import dev.tiller.core.controller.commands.KeyRetention;
@@ -364,6 +365,9 @@ public final class Controller {
   }
 
   private CommandResult recordBatch(WorkerBatch batch) {
+    batch
+        .getEarlierTaskReportsList()
+        .forEach(report -> EarlierTaskReports.recordReport(proposed, queue, report));
     CommandResult result = workerCommands.recordBatch(batch);
     batch
         .getVolumeReportsList()
@@ -501,7 +505,7 @@ public final class Controller {
   }
 
   /** See {@link LeaseMonitor#setClearedAttestations}. */
-  public void setClearedAttestations(ClearedAttestations cleared) {
+  public void setClearedAttestations(List<ClearedAttestations> cleared) {
     leaseMonitor.setClearedAttestations(cleared);
   }
 

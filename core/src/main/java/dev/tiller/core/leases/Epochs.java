@@ -6,11 +6,13 @@ import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.WorkerState;
@@ -25,6 +27,9 @@ public final class Epochs {
 
   /** In microseconds, less than a recovery takes, so that epochs do not get ahead of the clock. */
   private static final long MIN_TIMED_EPOCH_STEP = 1L << 21;
+
+  /** A higher id is damaged. This one is the wall time of the year 2112, and exact in a double. */
+  private static final long MAX_ID_BASE = 1L << 52;
 
   private Epochs() {}
 
@@ -98,6 +103,7 @@ public final class Epochs {
         ForgottenVolumes.addIds(
                 state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, sequence)
             .clearDeferredDeletions()
+            .clearEpochVoters()
             .setEpochSequence(sequence)
             .setGeneration(sequence)
             .setHoldSequence(sequence)
@@ -106,6 +112,50 @@ public final class Epochs {
       PromiseTermChanges.addLostTerms(info, maxLeaseMillis);
     }
     return info;
+  }
+
+  /**
+   * Returns whether a lost history, whose task ids began at {@code formerIdBase}, has used ids that
+   * are not below this epoch's. That happens if the wall clock was ahead when it began.
+   */
+  public static boolean mustRaiseTaskIds(ClusterState state, String workerName, long formerIdBase) {
+    ClusterInfo info = state.getClusterInfo();
+    if (info.getEpochSequence() == 0
+        || formerIdBase < Math.max(info.getEpochSequence(), info.getTaskIdFloor())
+        || formerIdBase >= MAX_ID_BASE
+        || !FeatureLevels.hasLevel5(state)) {
+      return false;
+    }
+    // After a rotation of the CA, the history that a member has left is this one.
+    WorkerState worker = state.findWorker(workerName);
+    return info.getHoldMs() > 0 || worker == null || worker.incarnation() == 0;
+  }
+
+  /** Skips the task ids of such a history, which also lets its volumes return to their slots. */
+  public static void raiseTaskIds(ProposedState proposed, String workerName, long formerIdBase) {
+    ClusterState state = proposed.getState();
+    if (mustRaiseTaskIds(state, workerName, formerIdBase)) {
+      long floor = Math.max(formerIdBase + MIN_EPOCH_STEP, state.getLastTaskId());
+      commitInfo(
+          proposed,
+          ForgottenVolumes.addIds(
+                  state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, floor)
+              .setTaskIdFloor(floor));
+    }
+  }
+
+  /** Records the voters once in each epoch. Call it after the members have been recorded. */
+  static void recordEpochVoters(ProposedState proposed) {
+    ClusterInfo info = proposed.getState().getClusterInfo();
+    if (info.getHoldMs() > 0
+        && info.getEpochVotersCount() == 0
+        && FeatureLevels.hasLevel5(proposed.getState())) {
+      commitInfo(
+          proposed,
+          info.toBuilder()
+              .setEpochVotersSequence(proposed.getSequence())
+              .addAllEpochVoters(info.getMembersList().stream().filter(Member::getVoter).toList()));
+    }
   }
 
   /** Starts an unfinished hold anew, because another history may just have granted leases. */

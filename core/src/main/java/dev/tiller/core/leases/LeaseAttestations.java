@@ -55,6 +55,19 @@ final class LeaseAttestations {
             _ -> findAttestedSequence(getProof(leaseMillis), Leases.getExpiryMillis(leaseMillis)));
   }
 
+  /**
+   * Like {@link #isExpired}, for a wait that the epoch has caused. A majority of the epoch's first
+   * voters suffices too, so that adding a server does not start the wait anew.
+   */
+  boolean isExpiredForEpoch(long sequence, int leaseMillis) {
+    return isExpired(sequence, leaseMillis)
+        || Leases.isExpiryAttested(
+            ClusterInfo.newBuilder().addAllMembers(cluster.getEpochVotersList()).build(),
+            attestations,
+            Math.max(sequence, cluster.getEpochSequence()),
+            leaseMillis);
+  }
+
   /** Like {@link #isExpired}, without the margin: nothing depends on the tasks being dead. */
   boolean isSilent(long sequence, long elapsedMillis) {
     return Math.max(sequence, cluster.getEpochSequence())

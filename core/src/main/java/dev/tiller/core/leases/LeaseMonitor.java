@@ -16,6 +16,7 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.LostTask;
+import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -77,7 +78,7 @@ public final class LeaseMonitor {
   private List<Long> requestedElapsedMillis = List.of();
   private final SortedSet<Long> neededElapsedMillis = new TreeSet<>();
   private List<Attestation> latestAttestations = List.of();
-  private ClearedAttestations clearedAttestations = ClearedAttestations.NONE;
+  private List<ClearedAttestations> clearedAttestations = List.of();
   private LeaseAttestations attestations =
       new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of(), neededElapsedMillis);
   private LossEvidence losses;
@@ -105,8 +106,8 @@ public final class LeaseMonitor {
     this.losses = createLossEvidence();
   }
 
-  /** The next scan records losses by {@code cleared}. */
-  public void setClearedAttestations(ClearedAttestations cleared) {
+  /** The next scan records each loss by the first of {@code cleared} that suffices for it. */
+  public void setClearedAttestations(List<ClearedAttestations> cleared) {
     clearedAttestations = cleared;
   }
 
@@ -151,13 +152,14 @@ public final class LeaseMonitor {
     }
     requestedElapsedMillis = List.copyOf(neededElapsedMillis);
     neededElapsedMillis.clear();
+    Epochs.recordEpochVoters(proposed);
     ClusterInfo info = proposed.getState().getClusterInfo();
     latestAttestations = newAttestations;
     attestations = new LeaseAttestations(info, newAttestations, neededElapsedMillis);
     losses = createLossEvidence();
     // The lost history may have workers of any version.
     int holdMillis = SlewedClocks.getSlewedLeaseMillis(info.getHoldMs());
-    if (holdMillis > 0 && attestations.isExpired(info.getHoldSequence(), holdMillis)) {
+    if (holdMillis > 0 && attestations.isExpiredForEpoch(info.getHoldSequence(), holdMillis)) {
       Epochs.releaseHold(proposed);
     }
     PromiseTermChanges.retireFormerTerms(proposed, attestations);
@@ -465,7 +467,13 @@ public final class LeaseMonitor {
       if (task.getWorkerId() != worker.id()) {
         continue;
       }
-      int leaseMillis = SlewedClocks.getMaxLeaseMillis(worker, task);
+      var lease =
+          new TaskLease(
+              proposed.getState().getRenewalSequence(task),
+              SlewedClocks.getMaxLeaseMillis(worker, task),
+              Promises.getTermsSequence(
+                  proposed.getState().getClusterInfo(), worker.worker(), task),
+              worker.info().getName());
       if (worker.worker().getDeclaredOff()) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.WORKER_REMOVED).build());
       } else if (isRevocable(worker, task)) {
@@ -473,10 +481,9 @@ public final class LeaseMonitor {
             TaskEnds.createEnd(proposed, task, StopReason.LOST)
                 .setDetail("the worker fell silent before the task could start")
                 .build());
-      } else if (deadlines.checkLease(
-          getLosses(), proposed.getState().getRenewalSequence(task), leaseMillis)) {
+      } else if (deadlines.checkLease(getLosses(), lease)) {
         ends.add(TaskEnds.createEnd(proposed, task, StopReason.LOST).build());
-        getLosses().addProof(leaseMillis, proof, transaction);
+        getLosses().addProof(lease, proof, transaction);
       }
     }
     JobState job = proposed.getState().findJob(assigned.jobName());

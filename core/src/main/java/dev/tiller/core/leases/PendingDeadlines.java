@@ -14,14 +14,13 @@ import org.jspecify.annotations.Nullable;
  * only the slots that have changed.
  */
 final class PendingDeadlines {
-  private record Lease(long sequence, int leaseMillis) {}
 
   private record Silence(long sequence, long elapsedMillis) {}
 
   private static final int MAX_CHANGED_SLOT_COUNT = 100;
 
   private final long renewalSequence;
-  private final Set<Lease> leases = new LinkedHashSet<>();
+  private final Set<TaskLease> leases = new LinkedHashSet<>();
   private final Set<Silence> silences = new LinkedHashSet<>();
   // The version whose slots the deadlines cover.
   private WorkerState worker;
@@ -32,9 +31,9 @@ final class PendingDeadlines {
   }
 
   /** Records a task's lease, and returns whether the task is dead. */
-  boolean checkLease(LossEvidence losses, long sequence, int leaseMillis) {
-    leases.add(new Lease(sequence, leaseMillis));
-    return losses.isLost(sequence, leaseMillis);
+  boolean checkLease(LossEvidence losses, TaskLease lease) {
+    leases.add(lease);
+    return losses.isLost(lease);
   }
 
   /** Records a job's {@code surge_after}, and returns whether it has passed. */
@@ -81,8 +80,8 @@ final class PendingDeadlines {
 
   /** Asks {@code attestations} for each deadline, so that the servers keep attesting its time. */
   private boolean hasPassedDeadline(LeaseAttestations attestations, LossEvidence losses) {
-    for (Lease lease : leases) {
-      if (losses.isLost(lease.sequence(), lease.leaseMillis())) {
+    for (TaskLease lease : leases) {
+      if (losses.isLost(lease)) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package dev.tiller.core.leases;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.FormerPromiseTerms;
@@ -7,8 +8,13 @@ import dev.tiller.core.model.PromiseTerms;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.ServerIdentity;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.FeatureLevels;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Records whose promises count. A worker learns of a change only with its next grant, so the former
@@ -17,16 +23,26 @@ import java.util.List;
 public final class PromiseTermChanges {
   private PromiseTermChanges() {}
 
-  /** Brings the terms up to date with the log's {@code voters} and the leader's max_lease. */
+  /**
+   * Brings the terms up to date with the log's {@code voters} and the leader's max_lease. Any
+   * member may be the only survivor of a forced recovery, whose hold must cover the limit. So the
+   * limit rises only once {@code isMaxLeaseStoredByAll}.
+   */
   public static void recordTerms(
-      ProposedState proposed, List<ServerIdentity> voters, int maxLeaseMillis) {
+      ProposedState proposed,
+      List<ServerIdentity> voters,
+      int maxLeaseMillis,
+      BooleanSupplier isMaxLeaseStoredByAll) {
     ClusterInfo old = proposed.getState().getClusterInfo();
+    int limitMillis = Promises.getLimitMillis(maxLeaseMillis);
+    if (limitMillis > old.getPromiseTerms().getLimitMs() && !isMaxLeaseStoredByAll.getAsBoolean()) {
+      limitMillis = old.getPromiseTerms().getLimitMs();
+    }
     PromiseTerms terms =
-        PromiseTerms.newBuilder()
-            .addAllVoters(voters)
-            .setLimitMs(Promises.getLimitMillis(maxLeaseMillis))
-            .build();
-    if (!FeatureLevels.hasLevel4(proposed.getState()) || terms.equals(old.getPromiseTerms())) {
+        PromiseTerms.newBuilder().addAllVoters(voters).setLimitMs(limitMillis).build();
+    if (!FeatureLevels.hasLevel4(proposed.getState())
+        || limitMillis == 0
+        || terms.equals(old.getPromiseTerms())) {
       return;
     }
     ClusterInfo.Builder info = old.toBuilder().setPromiseTerms(terms);
@@ -67,13 +83,63 @@ public final class PromiseTermChanges {
     ClusterInfo old = proposed.getState().getClusterInfo();
     List<FormerPromiseTerms> remaining =
         old.getFormerPromiseTermsList().stream()
-            .filter(former ->
-                !attestations.isExpired(former.getSequence(), former.getTerms().getLimitMs()))
+            .filter(former -> !hasLimitPassed(old, former, attestations))
             .toList();
     if (remaining.size() < old.getFormerPromiseTermsCount()) {
       ClusterInfo.Builder info = old.toBuilder().clearFormerPromiseTerms();
       info.addAllFormerPromiseTerms(remaining).setTermsRetirementSequence(proposed.getSequence());
       proposed.commitTransaction(Transaction.newBuilder().setClusterInfo(info).build());
+    }
+  }
+
+  private static boolean hasLimitPassed(
+      ClusterInfo cluster, FormerPromiseTerms former, LeaseAttestations attestations) {
+    int limitMillis = former.getTerms().getLimitMs();
+    // The leader of a new epoch replaces the terms before it records the epoch's voters.
+    return former.getSequence() <= cluster.getEpochVotersSequence()
+        ? attestations.isExpiredForEpoch(former.getSequence(), limitMillis)
+        : attestations.isExpired(former.getSequence(), limitMillis);
+  }
+
+  /**
+   * Records which former terms the senders of {@code renewals} have left. Those renewals must be
+   * part of the same entry, because they void the clearances that were collected before it.
+   */
+  public static void releaseWorkers(ProposedState proposed, List<WorkerSession> renewals) {
+    updateReleasedIds(
+        proposed,
+        (former, workerIds) ->
+            renewals.stream()
+                .filter(renewal -> renewal.getTermsSequence() >= former.getSequence())
+                .forEach(renewal -> workerIds.set(renewal.getWorkerId())));
+  }
+
+  /** Call it when {@code workerId} gets another incarnation, which may have any terms. */
+  public static void revokeRelease(ProposedState proposed, int workerId) {
+    updateReleasedIds(proposed, (_, workerIds) -> workerIds.clear(workerId));
+  }
+
+  private static void updateReleasedIds(
+      ProposedState proposed, BiConsumer<FormerPromiseTerms, BitSet> update) {
+    ClusterInfo old = proposed.getState().getClusterInfo();
+    if (old.getFormerPromiseTermsCount() == 0 || !FeatureLevels.hasLevel5(proposed.getState())) {
+      return;
+    }
+    List<FormerPromiseTerms> updated = new ArrayList<>();
+    for (FormerPromiseTerms former : old.getFormerPromiseTermsList()) {
+      BitSet workerIds = BitSet.valueOf(former.getReleasedWorkerIds().toByteArray());
+      update.accept(former, workerIds);
+      updated.add(
+          former.toBuilder()
+              .setReleasedWorkerIds(ByteString.copyFrom(workerIds.toByteArray()))
+              .build());
+    }
+    if (!updated.equals(old.getFormerPromiseTermsList())) {
+      proposed.commitTransaction(
+          Transaction.newBuilder()
+              .setClusterInfo(
+                  old.toBuilder().clearFormerPromiseTerms().addAllFormerPromiseTerms(updated))
+              .build());
     }
   }
 }

@@ -20,6 +20,7 @@ public final class Histories {
         .setGeneration(state.clusterInfo.getGeneration())
         .setTermMarkId(marks.isEmpty() ? 0 : marks.getLast().getId())
         .setSequence(state.getSequence())
+        .setTaskIdFloor(state.clusterInfo.getTaskIdFloor())
         .build();
   }
 

@@ -125,4 +125,25 @@ public final class SlotVolumes {
         .flatMap(version -> version.getSpec().getTask().getVolumesList().stream())
         .anyMatch(mount -> held.getMissingNamesList().contains(mount.getName()));
   }
+
+  /**
+   * Returns whether a forgotten volume may return to its slot. Above the state budget it may do so
+   * only if its job is already charged for that slot.
+   */
+  public boolean mayRecover(VolumeManifest manifest) {
+    return ForgottenVolumes.isRecoverable(state, manifest)
+        && (!StateBudget.isExhausted(state) || isSlotCharged(manifest));
+  }
+
+  /** Returns whether the slot that an unknown volume belongs in would start on a new one. */
+  public boolean isSlotWithoutVolume(VolumeManifest manifest) {
+    JobState job = state.findJob(manifest.getJobName());
+    Slot slot = job == null ? null : job.slots().get(selectSlotIndex(manifest));
+    return slot == null || !slot.hasVolume();
+  }
+
+  private boolean isSlotCharged(VolumeManifest manifest) {
+    JobState job = state.findJob(manifest.getJobName());
+    return job != null && StateBudget.isSlotCharged(job, selectSlotIndex(manifest));
+  }
 }

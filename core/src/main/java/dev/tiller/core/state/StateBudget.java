@@ -295,6 +295,21 @@ public final class StateBudget {
         state.namespaceCharges.with(namespace, charge.equals(NamespaceCharge.NONE) ? null : charge);
   }
 
+  /**
+   * Returns whether a record for the slot {@code index} adds nothing to the charge of {@code job}.
+   */
+  static boolean isSlotCharged(JobState job, int index) {
+    if (job.slots().get(index) != null) {
+      return true;
+    } else if (!job.isVisible()
+        || job.record().getStopped()
+        || JobSpecs.isTemplate(job.getSpec())) {
+      return false;
+    }
+    return job.getSpec().getType() == JobType.SYSTEM
+        || index < countSlots(job.record(), job.getSpec());
+  }
+
   private static NamespaceCharge computeJobCharge(@Nullable JobState job) {
     if (job == null) {
       return NamespaceCharge.NONE;

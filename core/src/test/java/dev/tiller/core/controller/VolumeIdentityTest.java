@@ -579,6 +579,50 @@ class VolumeIdentityTest {
     assertThat(SlotVolumes.isInCurrentNamespace(fixture.getState(), unclaimed)).isFalse();
   }
 
+  /** N1972. */
+  @Test
+  void forgottenVolumeReturnsToAChargedSlotAboveTheStateBudget() {
+    fixture.controller.recordHistory(1, 20_000);
+    fixture.putJob(spec);
+    fixture.proposed.commitTransaction(
+        Transaction.newBuilder()
+            .setClusterInfo(fixture.getState().getClusterInfo().toBuilder().setStateBudgetBytes(1))
+            .build());
+    fixture.runUntilSettled();
+
+    reportVolumes(
+        "w0", createManifest(50), createManifest(51).toBuilder().setJobName("absent").build());
+
+    assertThat(getVolume().getId()).isEqualTo(50);
+    assertThat(fixture.getState().findJob("absent")).isNull();
+  }
+
+  /** N1975. */
+  @Test
+  void workerOfALostHistoryWithHigherIdsRaisesTheTaskIdsOnce() {
+    forceRecovery();
+    long formerIdBase = fixture.getState().getClusterInfo().getEpochSequence() + 3_600_000_000L;
+    WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+    batch
+        .addRegistrationsBuilder()
+        .setInfo(getWorker("w0").getInfo())
+        .setIncarnation(1)
+        .setFormerIdBase(formerIdBase);
+    fixture.decideBatch(batch);
+    assertThat(fixture.getState().getClusterInfo().getTaskIdFloor()).isZero();
+
+    batch.getRegistrationsBuilder(0).getInfoBuilder().setName("late");
+    fixture.decideBatch(batch);
+    long floor = fixture.getState().getLastTaskId();
+    reportVolumes("w0", createManifest(formerIdBase + 5));
+    fleet.runJob(spec);
+    fixture.decideBatch(batch);
+
+    assertThat(getVolume().getId()).isEqualTo(formerIdBase + 5);
+    assertThat(fleet.getTask("db", 0).getId()).isGreaterThan(formerIdBase + 1_000_000_000L);
+    assertThat(fixture.getState().getClusterInfo().getTaskIdFloor()).isEqualTo(floor);
+  }
+
   private void purgeJobOfNamespace() {
     putNamespace();
     fleet.runJob(spec.setName("team/db"));

@@ -5,6 +5,9 @@ import static dev.tiller.server.gateway.BatchWeights.REGISTRATION_WEIGHT;
 import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
 import com.google.common.collect.Iterables;
+import dev.tiller.core.controller.commands.EarlierTaskReports;
+import dev.tiller.core.leases.Epochs;
+import dev.tiller.core.model.EarlierTask;
 import dev.tiller.core.model.LostConnection;
 import dev.tiller.core.model.ProbeResult;
 import dev.tiller.core.model.WorkerBatch;
@@ -68,6 +71,9 @@ final class BatchSender {
 
   /** Reports that are held for longer wait for their session's next renewal or report. */
   private static final long MAX_HOLD_NANOS = 1_000_000_000;
+
+  /** More than a worker runs and remembers. */
+  private static final int MAX_EARLIER_TASK_COUNT = 8192;
 
   /** The batch holds the last of the session's reports up to {@code requestId}. */
   private record ReportRequest(Session session, long requestId) {}
@@ -250,12 +256,20 @@ final class BatchSender {
     session.queuedRenewal = null;
     if (renewal != null && flushedNanos - renewal.acceptance().nanos() > MAX_RENEWAL_WAIT_NANOS) {
       executor.execute(() -> listener.onBatchApplied(List.of(renewal), 0, true));
-    } else if (renewal != null && worker != null && session.isRegistered(worker)) {
+    } else if (renewal != null
+        && worker != null
+        && session.isRegistered(worker)
+        && !Epochs.mustRaiseTaskIds(
+            state, session.connection.getWorkerName(), session.registration.getFormerIdBase())) {
       renewals.add(renewal);
       batch.addRenewals(
           session
               .toMessage(worker)
               .setRequestId(renewal.requestId())
+              .setTermsSequence(
+                  state.getClusterInfo().getFormerPromiseTermsCount() == 0
+                      ? 0
+                      : renewal.termsSequence())
               .setObservedSequence(renewal.observedSequence()));
       weight += BatchWeights.getRenewalWeight(worker);
     } else if (renewal != null && session.connection.checkAuthorization()) {
@@ -270,6 +284,7 @@ final class BatchSender {
     if (weight > 0) {
       // In the batch that registers a worker, its volumes are known before it gets a task.
       weight += session.volumes.addDifferences(state, batch);
+      weight += addEarlierTasks(session, state, batch);
     }
     if (worker != null && (session.disconnected || session.lost)) {
       addDisconnection(session, worker, batch);
@@ -280,6 +295,26 @@ final class BatchSender {
     return weight == 0
         ? 0
         : weight + session.registration.getSerializedSize() / ATTRIBUTE_BYTES_PER_WEIGHT;
+  }
+
+  /** Returns the weight that was added. */
+  private static int addEarlierTasks(
+      Session session, ClusterState state, WorkerBatch.Builder batch) {
+    if (session.earlierTasks.isEmpty()) {
+      return 0;
+    }
+    List<EarlierTask> tasks =
+        session.earlierTasks.stream()
+            .limit(MAX_EARLIER_TASK_COUNT)
+            .filter(task -> EarlierTaskReports.isUnrecorded(state, task))
+            .toList();
+    if (!tasks.isEmpty()) {
+      batch
+          .addEarlierTaskReportsBuilder()
+          .setWorkerName(session.connection.getWorkerName())
+          .addAllTasks(tasks);
+    }
+    return tasks.size() * REPORT_WEIGHT;
   }
 
   /** Returns the weight that was added. */

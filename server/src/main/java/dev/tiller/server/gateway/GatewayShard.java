@@ -271,6 +271,7 @@ final class GatewayShard {
         session.registration.getInfo().getDatacenter(), session.heardNanos);
     pushAssignments();
     session.lastRequestId = renew.getRequestId();
+    session.earlierTasks = renew.getEarlierTasksList();
     long observedSequence =
         renew.hasObservedSequence()
             ? Math.min(renew.getObservedSequence(), session.sentSequence)
@@ -280,16 +281,37 @@ final class GatewayShard {
             session,
             renew.getRequestId(),
             observedSequence,
+            renew.getTermsSequence(),
             new Acceptance(state.getSequence(), session.heardNanos));
     session.assignments.recordRenewal(renew);
     indexSession(session, promoted);
     probes.recordRenewal(state, session);
     if (session.assignments.isWorkerInHistory(state)) {
       heldRenewals.dropRenewal(session);
-      queueRenewal(renewal, promoted || renew.getUrgent());
+      if (!requestEarlierTasks(session, renew)) {
+        queueRenewal(renewal, promoted || renew.getUrgent());
+      }
     } else {
       heldRenewals.holdRenewal(renewal, renew.getPosition());
     }
+  }
+
+  /**
+   * A worker's first renewal in an epoch permits the release of the hold, so it must list the
+   * earlier tasks. Returns whether this one does not, and an assignment makes the worker send
+   * another.
+   */
+  private boolean requestEarlierTasks(Session session, Renew renew) {
+    WorkerState worker =
+        renew.getOmitsEarlierTasks()
+                && renew.getPosition().getSequence() < state.getClusterInfo().getEpochSequence()
+                && hasServed
+            ? session.findWorker(state)
+            : null;
+    if (worker != null) {
+      session.assignments.sendIfNewer(state, worker);
+    }
+    return worker != null;
   }
 
   private void queueRenewal(Renewal renewal, boolean urgent) {

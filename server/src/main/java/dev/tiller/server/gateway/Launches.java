@@ -12,6 +12,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkIds;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.TaskLaunch;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,9 @@ final class Launches {
     // A task of a gang must not restart in place, without its peers.
     if (spec.getType() != JobType.BATCH && !spec.getGang()) {
       launch.setRestart(spec.getRestart());
+    }
+    if (spec.getType() == JobType.BATCH) {
+      launch.setWorkId(WorkIds.computeId(pending.job(), slot.getIndex(), task.getRevision()));
     }
     return launch
         .setTaskId(task.getId())

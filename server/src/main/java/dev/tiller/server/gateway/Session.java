@@ -1,5 +1,6 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.model.EarlierTask;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.Worker;
@@ -10,6 +11,7 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.GatewayMessage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway knows about one connection of one worker incarnation. */
@@ -25,6 +27,9 @@ final class Session {
 
   /** The latest renewal that is not in a batch yet. */
   @Nullable Renewal queuedRenewal;
+
+  /** Those of the latest renewal. */
+  List<EarlierTask> earlierTasks = List.of();
 
   long lastRequestId;
 
@@ -67,7 +72,10 @@ final class Session {
     this.registration = registration;
     this.volumes =
         new VolumeSync(
-            connection.getWorkerName(), registration.getIncarnation(), connection::sendToWorker);
+            connection.getWorkerName(),
+            registration.getIncarnation(),
+            registration.getFormerIdBase(),
+            connection::sendToWorker);
     this.assignments = new AssignmentSender(connection, launchVerifier, peerContents);
   }
 

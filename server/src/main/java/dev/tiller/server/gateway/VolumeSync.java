@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
+import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slot;
@@ -39,11 +40,15 @@ import org.jspecify.annotations.Nullable;
  * sent until it is gone, so neither a lost batch nor a lost message needs a retry of its own.
  */
 public final class VolumeSync {
-  /** Further differences follow with the next renewals. */
+  /**
+   * Further differences follow with the next renewals. It does not apply to a volume whose slot
+   * could meanwhile start on a new one.
+   */
   private static final int MAX_DIFFERENCE_COUNT = 128;
 
   private final String workerName;
   private final long incarnation;
+  private final long formerIdBase;
   private final Consumer<GatewayMessage> sendToWorker;
 
   /** Null until the worker has reported its volumes. */
@@ -57,9 +62,14 @@ public final class VolumeSync {
   /** By volume id. Each is sent once, because a worker of 0.4.0 does not store it. */
   private final Map<Long, Long> sentAdoptionSequences = new HashMap<>();
 
-  public VolumeSync(String workerName, long incarnation, Consumer<GatewayMessage> sendToWorker) {
+  public VolumeSync(
+      String workerName,
+      long incarnation,
+      long formerIdBase,
+      Consumer<GatewayMessage> sendToWorker) {
     this.workerName = workerName;
     this.incarnation = incarnation;
+    this.formerIdBase = formerIdBase;
     this.sendToWorker = sendToWorker;
   }
 
@@ -92,7 +102,7 @@ public final class VolumeSync {
     WorkerState worker = state.findWorker(workerName);
     VolumeReport.Builder report = VolumeReport.newBuilder();
     if (worker == null) {
-      heldVolumes.stream().limit(MAX_DIFFERENCE_COUNT).forEach(report::addHeldVolumes);
+      report.addAllHeldVolumes(heldVolumes);
     } else {
       compareVolumes(state, worker, heldVolumes, report);
       addAbsentIds(state, worker.worker(), report);
@@ -112,6 +122,7 @@ public final class VolumeSync {
       VolumeReport.Builder report) {
     var slotVolumes = new SlotVolumes(state, worker);
     VolumeManifests.Builder corrections = VolumeManifests.newBuilder();
+    int differenceCount = 0;
     for (HeldVolume held : volumes) {
       VolumeManifest manifest = held.getManifest();
       if (PendingDeletions.isDeletedOrUnclaimed(state, worker.worker(), manifest.getId())) {
@@ -153,13 +164,21 @@ public final class VolumeSync {
         }
         differs = SlotVolumes.awaitsReport(state, slot.getVolume(), held);
       }
-      if (differs && report.getHeldVolumesCount() < MAX_DIFFERENCE_COUNT) {
+      if ((slot == null && mayReturnToSlot(state, slotVolumes, manifest))
+          || (differs && differenceCount++ < MAX_DIFFERENCE_COUNT)) {
         report.addHeldVolumes(held);
       }
     }
     if (corrections.getManifestsCount() > 0) {
       sendToWorker.accept(GatewayMessage.newBuilder().setVolumeManifests(corrections).build());
     }
+  }
+
+  private boolean mayReturnToSlot(
+      ClusterState state, SlotVolumes slotVolumes, VolumeManifest manifest) {
+    return (slotVolumes.mayRecover(manifest)
+            || Epochs.mustRaiseTaskIds(state, workerName, formerIdBase))
+        && slotVolumes.isSlotWithoutVolume(manifest);
   }
 
   private void addAbsentIds(ClusterState state, Worker worker, VolumeReport.Builder report) {

@@ -12,6 +12,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.ServerIdentity;
+import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
@@ -192,7 +193,10 @@ public final class Leadership {
     if (!proposed.isEntryFull()) {
       controller.recordClusterInfo(peers.getMembers(), getCommonFeatureLevel());
       PromiseTermChanges.recordTerms(
-          proposed, listVoters(), context.environment().getMaxLeaseMillis());
+          proposed,
+          listVoters(),
+          context.environment().getMaxLeaseMillis(),
+          this::isTermStoredByAllMembers);
       restartHoldIfDue();
       controller.handleTimers(attestations);
     }
@@ -215,6 +219,23 @@ public final class Leadership {
       }
     }
     return voters;
+  }
+
+  /**
+   * Returns whether each member's disk has this term's mark, and with it this server's max_lease.
+   */
+  private boolean isTermStoredByAllMembers() {
+    List<TermMark> marks = proposed.getState().getClusterInfo().getTermMarksList();
+    long minMatchIndex = context.getLog().getStatus().minMatchIndex();
+    boolean hasStoredAppliedEntry = peers.getPeers().isEmpty();
+    for (PeerTable.Peer peer : peers.getPeers()) {
+      hasStoredAppliedEntry |=
+          peer.status != null
+              && !marks.isEmpty()
+              && peer.status.getHead().getSequence() >= marks.getLast().getFirstSequence()
+              && peer.status.getAppliedIndex() <= minMatchIndex;
+    }
+    return hasStoredAppliedEntry;
   }
 
   private void restartHoldIfDue() {

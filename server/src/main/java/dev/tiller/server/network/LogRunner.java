@@ -42,6 +42,9 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     /** Messages in either direction may have been lost. */
     void onDisconnected(int serverId);
 
+    /** See {@link PeerMesh.Receiver#onConnected}. */
+    default void onConnected(int serverId) {}
+
     /** See {@link PeerMesh.Receiver#onConnectionChanged}. */
     default void onConnectionChanged(int serverId) {}
 
@@ -111,6 +114,11 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
                 receiver.onDisconnected(peer.getId());
               }
             });
+          }
+
+          @Override
+          public void onConnected(Peer peer) {
+            runGuarded(() -> receiver.onConnected(peer.getId()));
           }
 
           @Override

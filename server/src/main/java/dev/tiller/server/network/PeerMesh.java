@@ -50,6 +50,9 @@ public final class PeerMesh implements AutoCloseable {
     /** {@code sender} may be any server that has a certificate of this cluster. */
     void onFrame(Peer sender, PeerFrame frame);
 
+    /** Precedes the first frame of each connection. */
+    default void onConnected(Peer peer) {}
+
     /** Frames in either direction may have been lost. */
     void onDisconnected(Peer peer);
 
@@ -452,6 +455,9 @@ public final class PeerMesh implements AutoCloseable {
       }
       frameCounter.countFrame(sender.getId());
       peer = sender;
+      if (receiver != null) {
+        receiver.onConnected(sender);
+      }
       sendPing(false);
     }
   }

@@ -90,6 +90,11 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
   }
 
   @Override
+  public void onConnected(int serverId) {
+    node.onPeerConnected(serverId);
+  }
+
+  @Override
   public void onConnectionChanged(int serverId) {
     node.onPeerMessagesLost(serverId);
     logRelay.onPeerMessagesLost(serverId);

@@ -2,7 +2,6 @@ package dev.tiller.server.node;
 
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Clearance;
-import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.context.NodeContext;
 import dev.tiller.server.health.PeerTable;
@@ -45,18 +44,18 @@ public final class Attester {
   }
 
   /** Adds what the leader's {@code request} asks for to a follower's {@code status}. */
-  void answerLeader(PeerStatus request, PeerStatus.Builder status) {
+  void answerLeader(int leaderId, PeerStatus request, PeerStatus.Builder status) {
     status.addAllAttestations(createAttestations(request.getRequestedElapsedMsList()));
-    Clearance clearance = request.getRoundId() == 0 ? null : voter.createClearance();
+    Clearance clearance = request.getRoundId() == 0 ? null : voter.createClearance(leaderId);
     if (clearance != null) {
       status.setClearedRoundId(request.getRoundId()).setClearance(clearance);
     }
   }
 
-  /** Gives the controller the newest cleared round, and returns the newest attestations. */
+  /** Gives the controller the answered rounds, and returns the newest attestations. */
   List<Attestation> prepareLeaseScan(Leadership leadership) {
     List<Answer> answers = new ArrayList<>();
-    Clearance own = voter.createClearance();
+    Clearance own = voter.createClearance(context.serverId());
     if (own != null) {
       answers.add(new Answer(rounds.getLastRoundId(), own));
     }
@@ -65,8 +64,7 @@ public final class Attester {
         answers.add(new Answer(peer.status.getClearedRoundId(), peer.status.getClearance()));
       }
     }
-    ClusterInfo cluster = replica.getApplied().state().getClusterInfo();
-    leadership.getController().setClearedAttestations(rounds.findClearedRound(cluster, answers));
+    leadership.getController().setClearedAttestations(rounds.listAnsweredRounds(answers));
     return collectAttestations(leadership);
   }
 

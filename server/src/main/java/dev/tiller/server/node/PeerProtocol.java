@@ -518,7 +518,7 @@ final class PeerProtocol {
           .setQueuedJobCount(leadership.getController().getQueuedJobCount())
           .setBlockedJobCount(leadership.getController().getBlockedJobCount());
     } else if (leader != null && leader.status != null) {
-      attester.answerLeader(leader.status, status);
+      attester.answerLeader(leader.id, leader.status, status);
     }
     return status.build();
   }

@@ -462,6 +462,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     }
   }
 
+  /** Call it before the first message of each connection to {@code peerId}. */
+  public void onPeerConnected(int peerId) {
+    protocol.getVoter().recordConnection(peerId);
+  }
+
   /** Repeats the requests that {@code peerId} has not answered, without their timeouts. */
   public void onPeerMessagesLost(int peerId) {
     if (log != null) {

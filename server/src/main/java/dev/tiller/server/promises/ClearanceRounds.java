@@ -4,8 +4,8 @@ import dev.tiller.core.leases.ClearedAttestations;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Clearance;
 import dev.tiller.core.model.ClearanceRound;
-import dev.tiller.core.model.ClusterInfo;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -44,8 +44,12 @@ public final class ClearanceRounds {
     return lastRoundId;
   }
 
-  /** Returns the newest round that {@code answers} clear, or {@link ClearedAttestations#NONE}. */
-  public ClearedAttestations findClearedRound(ClusterInfo cluster, List<Answer> answers) {
+  /**
+   * Returns the newest round of each of {@code answers}, with all clearances that count for it. The
+   * newest is first, and has the fewest.
+   */
+  public List<ClearedAttestations> listAnsweredRounds(List<Answer> answers) {
+    List<ClearedAttestations> answered = new ArrayList<>();
     List<Answer> newestFirst =
         answers.stream()
             .filter(answer -> answer.roundId() <= lastRoundId)
@@ -60,14 +64,11 @@ public final class ClearanceRounds {
         clearances.addClearances(newestFirst.get(answerCount++).clearance());
       }
       if (answerCount > previousCount) {
-        var cleared =
+        answered.add(
             new ClearedAttestations(
-                round.attestations(), clearances.setSequence(round.sequence()).build());
-        if (cleared.isSufficient(cluster)) {
-          return cleared;
-        }
+                round.attestations(), clearances.setSequence(round.sequence()).build()));
       }
     }
-    return ClearedAttestations.NONE;
+    return answered;
   }
 }

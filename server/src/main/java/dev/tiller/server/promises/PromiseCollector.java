@@ -127,7 +127,14 @@ public final class PromiseCollector {
     }
     if (!requests.isEmpty()) {
       batchNanos = nowNanos;
-      PromiseBatch batch = PromiseBatch.newBuilder().setBatchId(++lastBatchId).build();
+      PromiseBatch.Builder builder = PromiseBatch.newBuilder().setBatchId(++lastBatchId);
+      if (requests.size() <= Promises.MAX_LISTED_WORKER_COUNT) {
+        requests
+            .keySet()
+            .forEach(connection ->
+                builder.addWorkerHashes(Promises.hashWorkerName(connection.getWorkerName())));
+      }
+      PromiseBatch batch = builder.build();
       for (int serverId : serverIds.get()) {
         context.sendMessage(serverId, PeerMessage.newBuilder().setPromiseBatch(batch));
       }

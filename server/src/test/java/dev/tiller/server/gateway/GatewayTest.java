@@ -89,7 +89,7 @@ class GatewayTest implements GatewayHost {
     }
     int sentCount = batches.size();
 
-    session.queuedRenewal = new Renewal(session, 1, 0, new Acceptance(0, nowNanos));
+    session.queuedRenewal = new Renewal(session, 1, 0, 0, new Acceptance(0, nowNanos));
     sender.queueRenewal(session, true);
     while (!batchesInFlight.isEmpty()) {
       applyOldestBatch();

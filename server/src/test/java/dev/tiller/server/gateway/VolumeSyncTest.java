@@ -6,6 +6,7 @@ import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.Transaction;
@@ -115,6 +116,26 @@ class VolumeSyncTest {
     assertThat(batch.getVolumeReports(0).getAbsentIdsList()).containsExactly(9L);
   }
 
+  /** N1973. */
+  @Test
+  void everyVolumeThatReturnsToItsSlotIsReportedAtOnce() {
+    transaction.getClusterInfoBuilder().addForgottenVolumeIdsBuilder().setFirst(1000).setLast(2000);
+    transaction.addPutNamespaces(Namespace.newBuilder().setName("default"));
+    for (int index = 0; index < 400; index++) {
+      // The first 200 belong to no slot.
+      inventory
+          .addVolumesBuilder()
+          .setManifest(MANIFEST.toBuilder().setId(800 + index).setSlotIndex(index));
+    }
+
+    var _ = listCorrections(MANIFEST);
+
+    assertThat(batch.getVolumeReports(0).getHeldVolumesList())
+        .hasSize(128 + 200)
+        .filteredOn(held -> held.getManifest().getId() >= 1000)
+        .hasSize(200);
+  }
+
   private List<VolumeManifest> listCorrections(VolumeManifest held) {
     ClusterState state =
         TransactionApplier.applyTransaction(
@@ -122,7 +143,10 @@ class VolumeSyncTest {
     List<VolumeManifest> corrections = new ArrayList<>();
     var sync =
         new VolumeSync(
-            "w", 1, message -> corrections.addAll(message.getVolumeManifests().getManifestsList()));
+            "w",
+            1,
+            0,
+            message -> corrections.addAll(message.getVolumeManifests().getManifestsList()));
     sync.recordInventory(
         inventory.clone().addVolumes(HeldVolume.newBuilder().setManifest(held)).build());
     sync.addDifferences(state, batch);

@@ -60,6 +60,7 @@ class StartupPhasesTest {
             lastIndex,
             lastIndex,
             100,
+            0,
             lastIndex - appliedIndex,
             "",
             0,

@@ -53,6 +53,7 @@ public final class Agent {
   private final VolumeTable volumes;
   private final DownloadRelay downloads;
   private final FollowedHistory history;
+  private final EarlierTaskLister earlierTasks;
 
   /**
    * The newest assignment, until the first grant proves it current. It may come from a lagging
@@ -105,6 +106,7 @@ public final class Agent {
     this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
     this.earlierResults = new EarlierResults(driver, hedger);
     this.history = new FollowedHistory(historyStore, links::updateStandbys);
+    this.earlierTasks = new EarlierTaskLister(tasks, history, renewals);
     this.fetcher = new LaunchFetcher(loop, random, links, hedger, tasks, history);
     this.assignments =
         new AssignmentReceiver(links, tasks, fetcher, history, new AssignmentListener());
@@ -286,6 +288,9 @@ public final class Agent {
   }
 
   private void sendReports() {
+    if (links.getPrimaryServerId() != 0 && earlierTasks.isRenewalDue()) {
+      sendRenewal();
+    }
     TaskReports.Builder reports;
     while ((reports = tasks.pollReports(renewals.getLastRequestId())) != null) {
       hedger.sendReports(reports.setPosition(history.getPosition()));
@@ -297,16 +302,29 @@ public final class Agent {
     if (links.getPrimaryServerId() == 0) {
       return;
     }
+    long termsSequence = getTermsSequence();
     long requestId = renewals.recordRequest(loop.readRawNanos(), tasks.hasDeferredLease());
     links.sendRenewal(
-        Renew.newBuilder()
-            .setRequestId(requestId)
-            .setAssignmentVersion(assignments.getVersion())
-            .setPosition(history.getPosition())
-            .setNeedsFullAssignment(assignments.needsFullAssignment())
-            .setUrgent(tasks.hasDeferredLease())
-            .setRequestsLaunches(hasJoined()));
+        earlierTasks.addTasks(
+            Renew.newBuilder()
+                .setRequestId(requestId)
+                .setAssignmentVersion(assignments.getVersion())
+                .setPosition(history.getPosition())
+                .setNeedsFullAssignment(assignments.needsFullAssignment())
+                .setUrgent(tasks.hasDeferredLease())
+                .setTermsSequence(termsSequence)
+                .setRequestsLaunches(hasJoined())));
     timers.recordRenewal(requestId);
+  }
+
+  /**
+   * Returns the value for the next renewal, or 0 while earlier terms can still count: through the
+   * grant of a pending renewal, a promise that has not ended, or the next agent of this driver.
+   */
+  private long getTermsSequence() {
+    boolean isGrantFinal = hasJoined() && !renewals.isAwaitingGrant();
+    boolean havePromisesEnded = promises.getRemainingNanos() <= 0;
+    return isGrantFinal && havePromisesEnded && driver.hasRetainedTerms() ? renewalSequence : 0;
   }
 
   private long getLeaseAgeNanos() {

@@ -104,6 +104,7 @@ final class GatewayLinks {
                 Registration.newBuilder()
                     .setInfo(config.info())
                     .setIncarnation(config.incarnation())
+                    .setFormerIdBase(historyStore.getFormerIdBase())
                     .setProtocolLevel(PROTOCOL_LEVEL))
             .build();
   }

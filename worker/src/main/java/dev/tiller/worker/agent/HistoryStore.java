@@ -12,6 +12,11 @@ public interface HistoryStore {
   /** Never blocks, because a stalled disk must not delay renewals. */
   void storePosition(HistoryPosition position);
 
+  /** Returns the value for {@code Registration.former_id_base}. */
+  default long getFormerIdBase() {
+    return 0;
+  }
+
   /** Returns the members that a serving server has named last. */
   List<GatewayAddress> getGateways();
 

@@ -88,6 +88,11 @@ final class RenewalLog {
     return lastRequestId;
   }
 
+  /** Returns whether no grant for {@code requestId} or a later request has been honored. */
+  boolean isAwaitingGrant(long requestId) {
+    return lastHonoredRequestId < requestId;
+  }
+
   boolean isAwaitingGrant() {
     return lastHonoredRequestId < lastRequestId;
   }

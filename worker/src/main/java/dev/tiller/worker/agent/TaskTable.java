@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import dev.tiller.core.model.CheckFailure;
+import dev.tiller.core.model.EarlierTask;
 import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
@@ -23,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reconciles the driver's tasks with the assignment, and tracks which reports are unrecorded. */
@@ -35,6 +39,9 @@ final class TaskTable {
   private static final int MAX_UNREPORTED_LAUNCH_BYTES = 1 << 20;
 
   static final int MAX_REPORTS_PER_MESSAGE = 1000;
+
+  /** So many ended batch tasks are remembered, in case a forced recovery loses their records. */
+  private static final int MAX_REMOVED_TASK_COUNT = 1024;
 
   /** What the latest assignment says of a task. */
   private enum Listing {
@@ -105,6 +112,23 @@ final class TaskTable {
       };
     }
 
+    boolean mayHaveRunBatchWork() {
+      return launch.getWorkId() != 0
+          && (report == null || report.getStopReason() != StopReason.START_FAILED);
+    }
+
+    EarlierTask toEarlierTask() {
+      return EarlierTask.newBuilder()
+          .setTaskId(id)
+          .setJobName(launch.getJobName())
+          .setSlotIndex(launch.getSlotIndex())
+          .setWorkId(launch.getWorkId())
+          .setCompleted(
+              report != null
+                  && (report.getCompleted() || report.getStopReason() == StopReason.COMPLETED))
+          .build();
+    }
+
     boolean isLaunchedBy(TaskLaunch other) {
       return launch.getJobName().equals(other.getJobName())
           && launch.getSlotIndex() == other.getSlotIndex()
@@ -134,6 +158,7 @@ final class TaskTable {
 
   private final List<TrackedTask> waitingTasks = new ArrayList<>();
   private final List<TrackedTask> reportQueue = new ArrayList<>();
+  private final Queue<EarlierTask> removedBatchTasks = EvictingQueue.create(MAX_REMOVED_TASK_COUNT);
   private int shortestLeaseMs = Integer.MAX_VALUE;
   private boolean hasDeferredLease;
 
@@ -313,7 +338,10 @@ final class TaskTable {
     if (task == null) {
       return;
     }
-    task.report = report;
+    task.report =
+        report.getStopReason() == StopReason.COMPLETED
+            ? report.toBuilder().setWorkId(task.launch.getWorkId()).build()
+            : report;
     if (report.getStopReason() != StopReason.NONE) {
       task.phase = Phase.ENDED;
       withheldIds.remove(task.id);
@@ -355,6 +383,21 @@ final class TaskTable {
     }
     batch.clear();
     return builder;
+  }
+
+  boolean hasEarlierTasks() {
+    return !removedBatchTasks.isEmpty()
+        || tasks.stream().anyMatch(TrackedTask::mayHaveRunBatchWork);
+  }
+
+  /** Returns the latest removed batch tasks, and then the present ones. */
+  List<EarlierTask> listEarlierTasks() {
+    return Stream.concat(
+            removedBatchTasks.stream(),
+            tasksById.values().stream()
+                .filter(TrackedTask::mayHaveRunBatchWork)
+                .map(TrackedTask::toEarlierTask))
+        .toList();
   }
 
   void stopAllTasks() {
@@ -471,6 +514,9 @@ final class TaskTable {
         task.phase = Phase.ENDED;
         driver.releaseTask(task.id);
         tasksById.remove(task.id);
+        if (task.mayHaveRunBatchWork()) {
+          removedBatchTasks.add(task.toEarlierTask());
+        }
         withheldIds.remove(task.id);
         volumes.removeTask(task.id);
         inputs.removeTask(task.id);

@@ -37,6 +37,11 @@ public interface Driver {
    */
   void extendLeases(long renewalSentNanos, PromiseTerms terms);
 
+  /** Returns whether the next agent would get the terms of the last {@link #extendLeases}. */
+  default boolean hasRetainedTerms() {
+    return true;
+  }
+
   /** For a grant without terms. */
   default void extendLeases(long renewalSentNanos) {
     extendLeases(renewalSentNanos, PromiseTerms.getDefaultInstance());

@@ -299,6 +299,11 @@ public final class ExecDriver implements Driver, Prefetcher, AutoCloseable {
   }
 
   @Override
+  public boolean hasRetainedTerms() {
+    return watchdog.getUnansweredCount() == 0;
+  }
+
+  @Override
   public boolean acceptsPromises() {
     return getSupervisorFeatures().contains(Capabilities.PROMISES);
   }

@@ -21,6 +21,9 @@ import java.util.Comparator;
 
 /** Records one worker's report of the volumes on its disk. It never stops a task. */
 public final class VolumeReports {
+  /** The volumes beyond it follow with the worker's next renewal. */
+  private static final int MAX_ENTRY_BYTES = 2 << 20;
+
   private final ClusterState state;
   private final WorkerState worker;
   private final VolumeEdit edit;
@@ -45,6 +48,7 @@ public final class VolumeReports {
     // Of two volumes of one slot, the newer has the better claim.
     report.getHeldVolumesList().stream()
         .sorted(Comparator.comparingLong(held -> -held.getManifest().getId()))
+        .takeWhile(_ -> proposed.getEntryBytes() < MAX_ENTRY_BYTES)
         .forEach(reports::recordVolume);
     reports.edit.commitWorkers();
   }
@@ -62,8 +66,8 @@ public final class VolumeReports {
         && edit.isDeletionDeferred(worker.info().getName(), manifest.getId())) {
       edit.deleteDirectory(worker.info().getName(), manifest.getId());
     } else if (!PendingDeletions.isDeletedOrUnclaimed(state, worker.worker(), manifest.getId())
-        && !StateBudget.isExhausted(state)
-        && !(ForgottenVolumes.isRecoverable(state, manifest) && tryRecoverVolume(manifest))) {
+        && !(slotVolumes.mayRecover(manifest) && tryRecoverVolume(manifest))
+        && !StateBudget.isExhausted(state)) {
       edit.addUnclaimed(worker.info().getName(), manifest);
     }
   }

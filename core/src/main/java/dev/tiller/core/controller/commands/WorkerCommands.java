@@ -2,6 +2,8 @@ package dev.tiller.core.controller.commands;
 
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
+import dev.tiller.core.leases.Epochs;
+import dev.tiller.core.leases.PromiseTermChanges;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.CordonWorker;
@@ -10,6 +12,7 @@ import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.LostConnection;
 import dev.tiller.core.model.ProbeResult;
+import dev.tiller.core.model.Promises;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.RevokeWorker;
@@ -64,6 +67,7 @@ public final class WorkerCommands {
     batch.getRegistrationsList().forEach(this::registerWorker);
     Transaction.Builder renewals =
         Transaction.newBuilder().setRenewalSequence(proposed.getSequence());
+    List<WorkerSession> renewedSessions = new ArrayList<>(0);
     for (WorkerSession session : batch.getRenewalsList()) {
       WorkerState worker = findCurrentWorker(session);
       if (worker == null) {
@@ -78,11 +82,15 @@ public final class WorkerCommands {
             changeStatus(proposed, worker, Worker.Status.READY).clearLostTasks());
       }
       renewals.addRenewedWorkerIds(worker.id());
+      if (session.getTermsSequence() != 0) {
+        renewedSessions.add(session);
+      }
       requestIdsByWorker.mergeLong(worker.id(), session.getRequestId(), Math::max);
       lostConnections.recordRenewal(worker.id());
     }
     if (renewals.getRenewedWorkerIdsCount() > 0) {
       proposed.commitTransaction(renewals.build());
+      PromiseTermChanges.releaseWorkers(proposed, renewedSessions);
     }
     taskReports.recordReports(batch.getReportsList());
     for (ProbeResult result : batch.getProbeResultsList()) {
@@ -132,6 +140,7 @@ public final class WorkerCommands {
     if (old == null ? registration.getNameKnown() : old.isRevoked()) {
       return;
     }
+    Epochs.raiseTaskIds(proposed, registration.getInfo().getName(), registration.getFormerIdBase());
     long incarnation = registration.getIncarnation();
     Worker.Builder worker = old == null ? createWorker() : old.worker().toBuilder();
     if (old != null && worker.getIncarnation() != incarnation) {
@@ -156,6 +165,7 @@ public final class WorkerCommands {
     if (old == null && StateBudget.findRefusal(savepoint.state(), proposed.getState()) != null) {
       proposed.rollBack(savepoint);
     } else if (old == null || old.incarnation() != incarnation) {
+      PromiseTermChanges.revokeRelease(proposed, worker.getId());
       requestIdsByWorker.put(worker.getId(), registration.getRequestId());
     } else {
       requestIdsByWorker.mergeLong(worker.getId(), registration.getRequestId(), Math::max);
@@ -196,6 +206,8 @@ public final class WorkerCommands {
           RetiredIncarnation.newBuilder()
               .setIncarnation(old.incarnation())
               .setRenewalSequence(proposed.getState().getRenewalSequence(old.id()))
+              .setTermsSequence(
+                  Promises.getTermsSequence(proposed.getState().getClusterInfo(), old.id()))
               .setSlewedClock(SlewedClocks.hasSlewedClock(old.info())));
     }
   }

@@ -91,8 +91,13 @@ final class Invariants {
   }
 
   private static void checkClearance(ClusterState state, Transaction transaction, Task task) {
+    WorkerState worker = state.findWorker(task.getWorkerId());
+    long termsSequence =
+        worker == null
+            ? 0
+            : Promises.getTermsSequence(state.getClusterInfo(), worker.worker(), task);
     if (!Promises.isCleared(
-        state.getClusterInfo(),
+        Promises.removeFormerTerms(state.getClusterInfo(), termsSequence),
         transaction.getAttestationsList(),
         transaction.getClearanceRound())) {
       throw new InvariantViolationException(

@@ -78,6 +78,7 @@ public final class TransactionApplier {
         beginEpoch(transaction.getClusterInfo().getEpochSequence());
       }
       state.clusterInfo = transaction.getClusterInfo();
+      state.lastTaskId = Math.max(state.lastTaskId, state.clusterInfo.getTaskIdFloor());
     }
     for (Worker worker : transaction.getPutWorkersList()) {
       putWorker(worker);

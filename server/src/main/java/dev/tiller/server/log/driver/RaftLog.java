@@ -38,7 +38,7 @@ public final class RaftLog implements ReplicatedLog {
   private final CoalescedTask actionTask;
   private final ListenerFeed feed;
   private volatile LogStatus status =
-      new LogStatus(0, 0, true, 0, 0, 0, 0, "starting", 0, 0, List.of(), false);
+      new LogStatus(0, 0, true, 0, 0, 0, 0, 0, "starting", 0, 0, List.of(), false);
 
   // Confined to the consensus thread.
   private @Nullable RaftSession session;
@@ -448,6 +448,7 @@ public final class RaftLog implements ReplicatedLog {
             last.commitIndex(),
             last.lastIndex(),
             last.snapshotIndex(),
+            0,
             0,
             reason,
             0,

@@ -11,6 +11,7 @@ import dev.tiller.raft.Operation;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.RaftOptions;
 import dev.tiller.raft.RaftStatus;
+import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.StoredState;
 import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Epoch;
@@ -205,6 +206,7 @@ final class RaftSession {
         status.commitIndex(),
         status.lastIndex(),
         context.storage.getSnapshots().getLatest().getIndex(),
+        status.followers().stream().mapToLong(FollowerStatus::matchIndex).min().orElse(0),
         backlog,
         describeRecovery(nowNanos),
         NANOSECONDS.toMillis(writer.getStallNanos(nowNanos)),

@@ -98,6 +98,7 @@ public interface ReplicatedLog {
    *
    * @param leaderId the leader of {@code term}, or 0 if none is heard
    * @param isDeprioritized whether this server campaigns after the others
+   * @param minMatchIndex on the leader, the last index that every other member has on its disk
    * @param backlogEntryCount the committed entries that the listener has yet to receive
    * @param recoveryDetail empty if this server votes and acknowledges; otherwise what it waits for
    * @param diskStallMillis how long the oldest unfinished log write has taken, or 0
@@ -113,6 +114,7 @@ public interface ReplicatedLog {
       long commitIndex,
       long lastIndex,
       long snapshotIndex,
+      long minMatchIndex,
       long backlogEntryCount,
       String recoveryDetail,
       long diskStallMillis,
