@@ -221,10 +221,12 @@ class ChainTrackerTest {
         var _ =
             chain.recordApplied(state, remaining.subList(0, batch.entryCount()), applied.state());
         state = applied.state();
-      } else if (chain.recordUnapplied(state, index, log.get(index))
-          instanceof ChainTracker.Repair repair) {
-        repairs.add(repair);
-        state = repair.state();
+      } else {
+        ChainTracker.Repair repair = chain.recordUnapplied(state, index, log.get(index));
+        if (repair != null) {
+          repairs.add(repair);
+          state = repair.state();
+        }
       }
       index += batch.entryCount();
     }
