@@ -116,7 +116,10 @@ class StoredContentTest {
         DispatchJob.newBuilder().setName("template").addParameters(createVariable("REGION", "eu"));
     assertThat(measureEntry(Command.newBuilder().setDispatchJob(dispatch))).isLessThan(2_000);
     assertThat(getSpec(fixture.getJob("template").record().getLastChild()).getTask())
-        .isEqualTo(spec.getTaskBuilder().addEnv(0, createVariable("REGION", "eu")).build());
+        .isEqualTo(
+            spec.getTaskBuilder()
+                .addEnv(0, createVariable("REGION", "eu").toBuilder().setIsArgument(true))
+                .build());
 
     byte[] snapshot = writeSnapshot(fixture.getState());
     assertThat(snapshot.length).isLessThan(25_000);

@@ -103,6 +103,36 @@ class HttpFramingTest {
     }
   }
 
+  /** N1961: a client that gets 101 in place of 100 begins HTTP/2 without sending its body. */
+  @Test
+  void writeThatUpgradesWhileItAwaitsContinueIsRefused() throws IOException {
+    try (Socket socket = openSocket()) {
+      var output = new DataOutputStream(socket.getOutputStream());
+      output.writeBytes(
+          ("PUT /v1/namespaces/upgraded HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"
+                  + "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n"
+                  + "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n")
+              .formatted(cluster.getFiles().readAdminToken()));
+      var input = new DataInputStream(socket.getInputStream());
+      var head = new StringBuilder();
+      while (head.indexOf("\r\n\r\n") < 0) {
+        head.append((char) input.readUnsignedByte());
+      }
+      assertThat(head).startsWith("HTTP/1.1 101");
+      output.writeBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+
+      int lengthAndType;
+      byte[] payload;
+      do {
+        lengthAndType = input.readInt();
+        input.skipNBytes(5);
+        payload = input.readNBytes(lengthAndType >>> 8);
+      } while ((lengthAndType & 0xff) != DATA_FRAME);
+
+      assertThat(new String(payload, ISO_8859_1)).contains("\"status\":400", "Upgrade");
+    }
+  }
+
   /** N1967. */
   @Test
   void keysThatDifferOnlyBeyondLatin1AreDifferentKeys() {

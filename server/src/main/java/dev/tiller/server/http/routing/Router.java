@@ -278,7 +278,13 @@ public final class Router implements Handler<HttpServerRequest> {
       request.endHandler(_ -> {
         cancelBodyTimer();
         request.exceptionHandler(null);
-        if (!finished) {
+        if (target.isEmpty() && request.headers().contains(HttpHeaders.EXPECT)) {
+          // A client that gets 101 in place of 100 begins HTTP/2 without sending its body.
+          sendProblem(
+              new ProblemException(
+                  400,
+                  "the body that Expect announced is missing; do not combine Expect with Upgrade"));
+        } else if (!finished) {
           runStep(next);
         }
       });
