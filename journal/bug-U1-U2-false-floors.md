@@ -32,4 +32,4 @@ Those two processes and B also form a second Raft majority, which broke P3 befor
 | One clearance more than a majority | The mirror image. It gives up 2: with f voters down, every loss waits for `max_lease` |
 | Promises count only from the process that the terms name | Covers two processes, and stops the tasks when the servers restart and cannot commit |
 
-`LeaseModelTest.falseClearanceIsToleratedOnlyWithALargerQuorumOfPromises` shows the counterexample.
+`LeaseModelTest.oneFalseFloorDoesNotBreakP3` is the expected failure.

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link LeaseBounds#parseBounds} describes the bounds, and has their defaults. */
 class LeaseModelTest {
@@ -104,6 +105,14 @@ class LeaseModelTest {
     assertThat(LeaseModel.checkBounds("promise=2 liars=1").counterexample()).isNotEmpty();
     String bounds = "promise=2 liars=1 extraPromises=1";
     assertSafe(bounds, LeaseModel.checkBounds(bounds));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U1: no protocol tolerates it while a plain majority both promises and clears",
+      withExceptions = AssertionError.class)
+  void oneFalseFloorDoesNotBreakP3() {
+    assertThat(LeaseModel.checkBounds("promise=2 liars=1").counterexample()).isEmpty();
   }
 
   @Test
