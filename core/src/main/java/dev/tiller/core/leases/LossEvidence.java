@@ -1,7 +1,6 @@
 package dev.tiller.core.leases;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Clearance;
@@ -44,8 +43,9 @@ final class LossEvidence {
     this.candidates = candidates;
     this.neededElapsedMillis = neededElapsedMillis;
     // The oldest round has every clearance.
-    for (Clearance clearance :
-        Iterables.getLast(candidates, ClearedAttestations.NONE).round().getClearancesList()) {
+    ClearedAttestations oldest =
+        candidates.isEmpty() ? ClearedAttestations.NONE : candidates.getLast();
+    for (Clearance clearance : oldest.round().getClearancesList()) {
       clearance
           .getListedWorkerHashesList()
           .forEach(hash -> listingVotersByWorker.put(hash, clearance.getVoter()));
