@@ -217,6 +217,7 @@ final class InProcessCluster {
   /** Returns whether more work is ready. */
   @CanIgnoreReturnValue
   private boolean runRound() {
+    recorder.checkSevereSteps();
     List<Command> decided = new ArrayList<>();
     decideCommands(workers::pollBatch, MAX_BATCHES_PER_ROUND, decided);
     decideCommands(commands::poll, MAX_COMMANDS_PER_ROUND, decided);

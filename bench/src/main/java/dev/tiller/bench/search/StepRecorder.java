@@ -20,6 +20,9 @@ final class StepRecorder implements StepListener {
   /** A gateway's task and a follower's entry are batches, and delay the renewals of one server. */
   private static final int FOLLOWER_LIMIT_FACTOR = 10;
 
+  private static final long SEVERE_STEP_NANOS = 100_000_000;
+  private static final long MAX_SEVERE_NANOS = 5_000_000_000L;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long seed;
@@ -28,6 +31,7 @@ final class StepRecorder implements StepListener {
 
   private volatile long stepCount;
   private long stepStartNanos;
+  private long severeNanos;
 
   /** The CPU time of all steps that the controller has reported. */
   private long reportedNanos;
@@ -51,6 +55,21 @@ final class StepRecorder implements StepListener {
   /** Returns the index that the running step will have. Any thread may call it. */
   long getStepCount() {
     return stepCount;
+  }
+
+  /** Ends a workload that has so many slow steps that it might not report them for hours. */
+  void checkSevereSteps() {
+    if (severeNanos > MAX_SEVERE_NANOS) {
+      throw new IllegalStateException(
+          "steps above %d ms have taken %d ms; the slowest is %s"
+              .formatted(
+                  SEVERE_STEP_NANOS / 1_000_000,
+                  severeNanos / 1_000_000,
+                  stepsByIndex.values().stream()
+                      .filter(step -> step.limitFactor() > 0)
+                      .max(Step.BY_COST)
+                      .orElseThrow()));
+    }
   }
 
   /** Counts what {@code call} does outside the controller's own steps as one further step. */
@@ -114,6 +133,7 @@ final class StepRecorder implements StepListener {
   private void addStep(String kind, int limitFactor, String subject, long cpuNanos) {
     long index = stepCount;
     stepCount = index + 1;
+    severeNanos += limitFactor > 0 && cpuNanos > SEVERE_STEP_NANOS ? cpuNanos : 0;
 
     if (cpuNanos >= MIN_RECORDED_NANOS) {
       stepsByIndex.put(

@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EntryApplierTest {
   private ClusterState state;
@@ -90,6 +91,28 @@ class EntryApplierTest {
               assertThat(rejected.reason()).contains(expectedReason);
               assertThat(rejected.state()).isSameAs(state);
             });
+  }
+
+  /** No server has given these attestations. */
+  @Test
+  @ExpectedToFail(
+      value = "U20: a leader can forge the attestations of other servers",
+      withExceptions = AssertionError.class)
+  void lossWithForgedAttestationsIsRejected() {
+    long renewalSequence = state.getRenewalSequence(slot.getTask());
+
+    assertThat(EntryApplier.applyEntry(state, createEntry(loseTask(renewalSequence, 1, 2, 3))))
+        .isInstanceOf(EntryApplier.Rejected.class);
+  }
+
+  /** So no check of attestations restrains a malicious leader. See journal/bug-U20-forged-attestations.md. */
+  @Test
+  void taskEndsWithoutAnAttestationIfTheLeaderClaimsAReport() {
+    Transaction.Builder transaction = loseTask(0);
+    transaction.getJobWritesBuilder(0).getEndedTasksBuilder(0).getEndBuilder().setReason(StopReason.FAILED);
+
+    assertThat(EntryApplier.applyEntry(state, createEntry(transaction)))
+        .isInstanceOf(EntryApplier.Applied.class);
   }
 
   @Test
