@@ -20,7 +20,8 @@ record HeapUsage(long leaderBytes, long followerBytes, long chargeBytes) {
    * Discards one server after the other, and measures what the collector frees. No other thread may
    * allocate meanwhile, and no other object may refer to the supplied cluster.
    */
-  static HeapUsage measureServers(ClusterState initial, Supplier<InProcessCluster> clusterSupplier) {
+  static HeapUsage measureServers(
+      ClusterState initial, Supplier<InProcessCluster> clusterSupplier) {
     List<Object> servers = new ArrayList<>();
     long chargeBytes = addServers(initial, clusterSupplier, servers);
     long bothBytes = measureLiveBytes();
@@ -41,14 +42,17 @@ record HeapUsage(long leaderBytes, long followerBytes, long chargeBytes) {
         this);
   }
 
-  private static long addServers(ClusterState initial, Supplier<InProcessCluster> clusterSupplier, List<Object> servers) {
+  private static long addServers(
+      ClusterState initial, Supplier<InProcessCluster> clusterSupplier, List<Object> servers) {
     InProcessCluster cluster = clusterSupplier.get();
     long chargeBytes = computeAddedCharge(initial, cluster.getState());
     servers.addAll(cluster.detachServers());
     return chargeBytes;
   }
 
-  /** {@code initial} stays live and has only workers, so a rewritten worker takes its heap again. */
+  /**
+   * {@code initial} stays live and has only workers, so a rewritten worker takes its heap again.
+   */
   @SuppressWarnings("ReferenceEquality")
   private static long computeAddedCharge(ClusterState initial, ClusterState state) {
     long sharedCount =
@@ -58,7 +62,8 @@ record HeapUsage(long leaderBytes, long followerBytes, long chargeBytes) {
               return worker != null && worker.worker() == old.worker();
             })
             .count();
-    long sharedBytes = StateBudget.getChargeBytes(initial) * sharedCount / initial.getWorkers().size();
+    long sharedBytes =
+        StateBudget.getChargeBytes(initial) * sharedCount / initial.getWorkers().size();
     return Math.max(0, StateBudget.getChargeBytes(state) - sharedBytes);
   }
 

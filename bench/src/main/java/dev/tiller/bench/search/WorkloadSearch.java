@@ -59,7 +59,8 @@ final class WorkloadSearch {
     long digest = 0;
     try {
       if (measuresHeap) {
-        HeapUsage usage = HeapUsage.measureServers(checkpoint.state(), () -> runCluster(seed, recorder));
+        HeapUsage usage =
+            HeapUsage.measureServers(checkpoint.state(), () -> runCluster(seed, recorder));
         recorder.recordAction(usage.toString());
         usage.checkBounds();
         stepsByIndex.clear();

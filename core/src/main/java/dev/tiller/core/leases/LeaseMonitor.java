@@ -28,6 +28,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlewedClocks;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerState.SlotPage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -422,6 +423,7 @@ public final class LeaseMonitor {
                             .setEnd(ended.getEnd())
                             .build()))
             .limit(MAX_LOST_TASK_COUNT - worker.worker().getLostTasksCount())
+            .limit(StateBudget.getLostTaskAllowance(proposed.getState()))
             .toList();
     if (lostTasks.isEmpty()) {
       return;

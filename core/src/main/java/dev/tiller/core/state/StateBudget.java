@@ -196,6 +196,11 @@ public final class StateBudget {
         : (budgetBytes - getChargeBytes(state) - state.slotGrowthBytes) / 2;
   }
 
+  /** Only views read a worker's records of lost tasks, so they share the slots' allowance. */
+  public static long getLostTaskAllowance(ClusterState state) {
+    return Math.max(0, getSlotGrowthAllowance(state)) / LOST_TASK_BYTES;
+  }
+
   public static long chargeText(int length) {
     return 2L * Math.max(0, length - MIN_TEXT_LENGTH);
   }

@@ -18,6 +18,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.snapshot.Snapshot;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -152,6 +153,21 @@ class LeaseExpiryTest {
     assertThat(fixture.getTasks("batch"))
         .hasSize(expectedTaskCount)
         .allMatch(successor -> successor.getWorkerId() == 1);
+  }
+
+  /** N2000. */
+  @Test
+  void lostTasksDoNotExhaustTheStateBudget() {
+    fixture.putJob(createSpec("many", 50, 1));
+    fixture.reportAssignedChanges();
+    fixture.controller.recordStateBudget(StateBudget.getChargeBytes(fixture.getState()) + 2_000);
+    fixture.advanceBy(1);
+
+    attestElapsedTime(2, fixture.getState().getSequence(), EXPIRY_MILLIS);
+
+    assertThat(fixture.findTasks(_ -> true)).isEmpty();
+    assertThat(fixture.getState().findWorker("a").worker().getLostTasksList()).isNotEmpty();
+    assertThat(StateBudget.isExhausted(fixture.getState())).isFalse();
   }
 
   @Test

@@ -105,11 +105,18 @@ class EntryApplierTest {
         .isInstanceOf(EntryApplier.Rejected.class);
   }
 
-  /** So no check of attestations restrains a malicious leader. See journal/bug-U20-forged-attestations.md. */
+  /**
+   * So no check of attestations restrains a malicious leader. See
+   * journal/bug-U20-forged-attestations.md.
+   */
   @Test
   void taskEndsWithoutAnAttestationIfTheLeaderClaimsAReport() {
     Transaction.Builder transaction = loseTask(0);
-    transaction.getJobWritesBuilder(0).getEndedTasksBuilder(0).getEndBuilder().setReason(StopReason.FAILED);
+    transaction
+        .getJobWritesBuilder(0)
+        .getEndedTasksBuilder(0)
+        .getEndBuilder()
+        .setReason(StopReason.FAILED);
 
     assertThat(EntryApplier.applyEntry(state, createEntry(transaction)))
         .isInstanceOf(EntryApplier.Applied.class);
