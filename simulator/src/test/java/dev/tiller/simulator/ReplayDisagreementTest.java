@@ -13,7 +13,6 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.log.driver.RaftAdmin;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,24 +25,28 @@ class ReplayDisagreementTest extends DirectedTest {
 
   /** How the replay sees the entry. Each stands for a difference in the code or in its memory. */
   enum Disagreement {
-    DIGEST(entry -> entry.setDigest(entry.getDigest() + DIGEST_ERROR)),
-    BASE_DIGEST(entry -> entry.setBaseDigest(entry.getBaseDigest() + 1)),
-    READ_DIGEST(entry -> entry.setReadDigest(entry.getReadDigest() + 1)),
-    OTHER_EFFECTS(entry ->
-        entry.addTransactions(
-            Transaction.newBuilder().addPutTokens(Token.newBuilder().setHash("extra")))),
-    EXCEPTION(entry ->
-        entry.addTransactions(
-            Transaction.newBuilder()
-                .addJobWrites(
-                    JobWrite.newBuilder()
-                        .setName("throwing")
-                        .addPutSlots(Slot.newBuilder().setIndex(-1)))));
+    DIGEST,
+    BASE_DIGEST,
+    READ_DIGEST,
+    OTHER_EFFECTS,
+    EXCEPTION;
 
-    private final Consumer<Entry.Builder> change;
-
-    Disagreement(Consumer<Entry.Builder> change) {
-      this.change = change;
+    void changeEntry(Entry.Builder entry) {
+      switch (this) {
+        case DIGEST -> entry.setDigest(entry.getDigest() + DIGEST_ERROR);
+        case BASE_DIGEST -> entry.setBaseDigest(entry.getBaseDigest() + 1);
+        case READ_DIGEST -> entry.setReadDigest(entry.getReadDigest() + 1);
+        case OTHER_EFFECTS ->
+            entry.addTransactions(
+                Transaction.newBuilder().addPutTokens(Token.newBuilder().setHash("extra")));
+        case EXCEPTION ->
+            entry.addTransactions(
+                Transaction.newBuilder()
+                    .addJobWrites(
+                        JobWrite.newBuilder()
+                            .setName("throwing")
+                            .addPutSlots(Slot.newBuilder().setIndex(-1))));
+      }
     }
   }
 
@@ -259,7 +262,7 @@ class ReplayDisagreementTest extends DirectedTest {
       return;
     }
     if (entry.getSequence() == disputed.getSequence()) {
-      disagreement.change.accept(entry);
+      disagreement.changeEntry(entry);
     } else if (disagreement == Disagreement.DIGEST) {
       entry.setBaseDigest(entry.getBaseDigest() + DIGEST_ERROR);
       entry.setDigest(entry.getDigest() + DIGEST_ERROR);
