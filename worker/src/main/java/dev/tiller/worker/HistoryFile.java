@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryFile implements HistoryStore, Closeable {
   private static final Logger logger = LoggerFactory.getLogger(HistoryFile.class);
-  private static final String FORMAT =
-      "version=2 ca=%s generation=%s term_mark=%s sequence=%s task_id_floor=%s former_id_base=%s servers=%s\n";
   private static final Pattern GATEWAY = Pattern.compile("([^,]+):(\\d+)");
   private static final Pattern CONTENT =
       Pattern.compile(
@@ -164,14 +162,15 @@ final class HistoryFile implements HistoryStore, Closeable {
   }
 
   private synchronized String formatContent() {
-    return FORMAT.formatted(
-        caHash,
-        position.getGeneration(),
-        position.getTermMarkId(),
-        position.getSequence(),
-        position.getTaskIdFloor(),
-        formerIdBase,
-        Joiner.on(',').join(gateways));
+    return "version=2 ca=%s generation=%s term_mark=%s sequence=%s task_id_floor=%s former_id_base=%s servers=%s\n"
+        .formatted(
+            caHash,
+            position.getGeneration(),
+            position.getTermMarkId(),
+            position.getSequence(),
+            position.getTaskIdFloor(),
+            formerIdBase,
+            Joiner.on(',').join(gateways));
   }
 
   private void writeChanges() {

@@ -23,14 +23,17 @@ record HeapUsage(long leaderBytes, long followerBytes, long chargeBytes) {
   static HeapUsage measureServers(
       ClusterState initial, Supplier<InProcessCluster> clusterSupplier) {
     List<Object> servers = new ArrayList<>();
-    long chargeBytes = addServers(initial, clusterSupplier, servers);
-    long bothBytes = measureLiveBytes();
-    servers.removeFirst();
-    long followerBytes = measureLiveBytes();
-    servers.clear();
-    long emptyBytes = measureLiveBytes();
-    Reference.reachabilityFence(servers);
-    return new HeapUsage(bothBytes - followerBytes, followerBytes - emptyBytes, chargeBytes);
+    try {
+      long chargeBytes = addServers(initial, clusterSupplier, servers);
+      long bothBytes = measureLiveBytes();
+      servers.removeFirst();
+      long followerBytes = measureLiveBytes();
+      servers.clear();
+      long emptyBytes = measureLiveBytes();
+      return new HeapUsage(bothBytes - followerBytes, followerBytes - emptyBytes, chargeBytes);
+    } finally {
+      Reference.reachabilityFence(servers);
+    }
   }
 
   /** The budget leaves room for two states, and a leader reloads none. */

@@ -25,6 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class TraefikConfiguration {
   /**
+   * An exported job.
+   *
    * @param listUrls gives the URL of each task of the service with a name
    */
   public record Job(

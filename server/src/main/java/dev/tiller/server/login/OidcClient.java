@@ -74,6 +74,8 @@ public final class OidcClient {
   private static final int KEY_SET_INTERVAL_MILLIS = 1000;
 
   /**
+   * The provider's answer to a code.
+   *
    * @param claims null while the person has not finished the device flow
    * @param slowsDown the provider asks for a longer interval between polls
    */

@@ -109,9 +109,17 @@ class HttpFramingTest {
     try (Socket socket = openSocket()) {
       var output = new DataOutputStream(socket.getOutputStream());
       output.writeBytes(
-          ("PUT /v1/namespaces/upgraded HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"
-                  + "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n"
-                  + "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n")
+          """
+          PUT /v1/namespaces/upgraded HTTP/1.1\r
+          Host: localhost\r
+          Authorization: Bearer %s\r
+          Connection: Upgrade, HTTP2-Settings\r
+          Upgrade: h2c\r
+          HTTP2-Settings: AAMAAABk\r
+          Transfer-Encoding: chunked\r
+          Expect: 100-continue\r
+          \r
+          """
               .formatted(cluster.getFiles().readAdminToken()));
       var input = new DataInputStream(socket.getInputStream());
       var head = new StringBuilder();

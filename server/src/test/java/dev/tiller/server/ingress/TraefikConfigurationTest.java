@@ -54,7 +54,7 @@ class TraefikConfigurationTest {
     List<Map.Entry<String, JsonNode>> ranked =
         routers.properties().stream()
             .filter(router -> !router.getKey().equals("site:r:2"))
-            .sorted(Comparator.comparing(router -> -router.getValue().get("priority").asInt()))
+            .sorted(Comparator.comparingInt(router -> -router.getValue().get("priority").asInt()))
             .toList();
     assertThat(ranked)
         .map(router -> router.getValue().get("service").asString())
