@@ -53,6 +53,7 @@ public final class Reconciler {
           SlotFlag.SURPLUS_EXTRA,
           SlotFlag.UPDATE_BLOCKED,
           SlotFlag.RESTART_DUE,
+          SlotFlag.UNREPORTED,
           SlotFlag.UNREACHABLE);
 
   private static final List<SlotFlag> CHANGE_FLAGS =

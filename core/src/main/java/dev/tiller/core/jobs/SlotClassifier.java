@@ -66,6 +66,7 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.collections.IntTrie;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,7 @@ public abstract class SlotClassifier {
       long fallbackRevision,
       long stableRevision,
       boolean limitedToCanaries,
+      boolean limitsUpdates,
       boolean retainsSlots,
       boolean needsManualPromotion,
       long rolloutVersion,
@@ -161,6 +163,7 @@ public abstract class SlotClassifier {
             goal.fallback().getRevision(),
             goal.stable().getRevision(),
             goal.isLimitedToCanaries(),
+            spec.getUpdate().getMaxParallel() > 0 || spec.getUpdate().getMaxSurge() > 0,
             strategy.hasSlotPerWorker() && goal.isTargetUnproven(),
             job.record().hasRollout()
                 && !job.record().getRollout().getPromoted()
@@ -224,7 +227,9 @@ public abstract class SlotClassifier {
       return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
     } else if (slot != null) {
       flags |= classifyHealthRestart(slot);
-      flags |= isHealthyCanary(slot) ? HEALTHY_CANARY.mask | UPDATE_BEGUN.mask : 0;
+      // Without another version, an extra slot runs the target only to cover for the canaries.
+      boolean isCanary = isHealthyCanary(slot) && (goal.isHeld() || !goal.isExtra(index));
+      flags |= isCanary ? HEALTHY_CANARY.mask | UPDATE_BEGUN.mask : 0;
       flags |=
           slot.hasTask() && goal.precedesLastStop(slot.getTask())
               ? SURPLUS.mask | OBSOLETE.mask
@@ -317,7 +322,29 @@ public abstract class SlotClassifier {
       flags = (flags & ~(UPDATE_FLAGS | UPDATE_DEFERRED.mask)) | UPDATE_BLOCKED.mask;
       pending = !strategy.hasSlotPerWorker();
     }
+    if (slot != null && mustAwaitReport(slot, flags)) {
+      flags = (flags & ~(EVICTED.mask | OUTDATED_UNAVAILABLE.mask)) | SlotFlag.UNREPORTED.mask;
+    }
     return flags | AWAITED.maskIf(pending && !SILENT.isIn(flags));
+  }
+
+  /**
+   * Returns whether the slot's task would stop outside the budget only because its first report has
+   * not arrived. A task behind a predecessor sends none before that has exited, which may take
+   * hours.
+   */
+  private boolean mustAwaitReport(Slot slot, long flags) {
+    Task task = slot.getTask();
+    if (!(EVICTED.isIn(flags) || OUTDATED_UNAVAILABLE.isIn(flags))
+        || Slots.isReported(task)
+        || slot.getPredecessorsCount() > 0
+        || spec.getGang()) {
+      return false;
+    }
+    WorkerState worker = Objects.requireNonNull(state.findWorker(task.getWorkerId()));
+    return EVICTED.isIn(flags)
+        ? strategy.movesTasks() && !isPastDrainDeadline(worker)
+        : inputs.limitsUpdates();
   }
 
   /** Returns whether a new task of {@code slot} would need a worker that has disk pressure. */

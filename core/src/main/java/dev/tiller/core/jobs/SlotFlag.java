@@ -113,6 +113,8 @@ public enum SlotFlag {
   // Other regular and extra slots.
   /** Its worker does not renew, so an order to stop would have no effect. */
   UNREACHABLE,
+  /** Its task is to be replaced or moved, but may be healthy: it has had no report yet. */
+  UNREPORTED,
   /** A rebalance moves it once it is reachable. */
   UNBALANCED_UNREACHABLE,
   /** Its task is stopping, and a successor on the same worker has not been tried. */

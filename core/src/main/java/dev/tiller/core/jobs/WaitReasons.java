@@ -51,8 +51,18 @@ public final class WaitReasons {
 
   /** Returns the blocked reason of a job without vacancies, which is empty if it has none. */
   static String explainEmptySlots(JobState job, SlotTable table) {
-    return Rollouts.hasOnlyUnplaceableSlots(table)
-            && job.record().getRollout().getStatus() == Rollout.Status.RUNNING
+    Rollout.Status status = job.record().getRollout().getStatus();
+    if (status == Rollout.Status.FAILED
+        && JobGoal.of(job).isFallbackDisabled()
+        && table
+            .streamIndexes(SlotFlag.REGULAR)
+            .anyMatch(index ->
+                !table.hasFlag(index, SlotFlag.LIVE)
+                    && !table.hasFlag(index, SlotFlag.UPDATE_BEGUN))) {
+      return "the rollout has failed, and no earlier version can start in the empty slots; submit"
+          + " another version";
+    }
+    return Rollouts.hasOnlyUnplaceableSlots(table) && status == Rollout.Status.RUNNING
         ? Rollouts.NO_ELIGIBLE_WORKER
         : explainMissingVolumes(job, table);
   }

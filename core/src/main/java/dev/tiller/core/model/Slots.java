@@ -80,6 +80,11 @@ public final class Slots {
     return task.getStartedAtMs() != 0;
   }
 
+  /** Returns whether a report of the start, or of what the task waits for, is recorded. */
+  public static boolean isReported(Task task) {
+    return isStarted(task) || task.getReportNumber() > 0;
+  }
+
   /** The exit code is also 0 if no process exited, as after a failed start. */
   public static boolean hasExitCode(TaskEnd end) {
     return end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;

@@ -211,6 +211,8 @@ class StoredRolloutTest {
     assertThat(job.listCommands()).isEmpty();
 
     fleet.addWorkers(1, 1_000, datacenter);
+    // The canary takes the slot of a stable task only once that has been reported.
+    job.fixture.getTasks(NAME).forEach(task -> fleet.reportHealth(task, false));
 
     assertThat(job.listCommands())
         .startsWith(datacenter.equals("dc2") ? "v2" : "v3")

@@ -302,7 +302,10 @@ public final class TaskReports {
     return changes.write;
   }
 
-  /** No decision depends on a task's start, or on the exit of a predecessor that has no delay. */
+  /**
+   * Only {@code SlotFlag.UNREPORTED} depends on a task's start. No decision depends on the exit of
+   * a predecessor that has no delay.
+   */
   private static boolean changesFacts(@Nullable Slot old, Slot slot, boolean isTracked) {
     Task task = slot.getTask();
     if (old == null
@@ -314,6 +317,7 @@ public final class TaskReports {
     return oldTask.getStopReason() != task.getStopReason()
         || (isTracked
             && (oldTask.getHealthy() != task.getHealthy()
+                || !Slots.isReported(oldTask)
                 || oldTask.getCheckFailure() != task.getCheckFailure()))
         || (old.getPredecessorsCount() != slot.getPredecessorsCount()
             && (Slots.isStopping(task) || Slots.getLiveTask(old, 0).getShutdownDelayMs() > 0));

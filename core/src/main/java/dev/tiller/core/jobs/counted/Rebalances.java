@@ -54,7 +54,8 @@ final class Rebalances {
       if (budget.allowsMove()) {
         moveTasks(slots, budget);
       }
-    } else if (!table.hasAny(SlotFlag.UNBALANCED_UNREACHABLE.mask | SlotFlag.MOVING.mask)) {
+    } else if (!table.hasAny(
+        SlotFlag.UNBALANCED_UNREACHABLE.mask | SlotFlag.UNREPORTED.mask | SlotFlag.MOVING.mask)) {
       verifyMoves();
     }
   }

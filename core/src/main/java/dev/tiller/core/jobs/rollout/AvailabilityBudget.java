@@ -245,13 +245,22 @@ public final class AvailabilityBudget {
           .formatted(table.getCount(SlotFlag.UPDATE_BLOCKED));
     }
     return countWaitingUpdates() == 0
-        ? null
+        ? describeReportWait()
         : describeWait("max_parallel", getUpdateLimit(), spareCount);
   }
 
   /** The same for a drain or a move. */
   public @Nullable String describeMoveWait() {
-    return describeWait("max_unavailable", spec.getMaxUnavailable(), countExtraTasksForMoves());
+    String wait =
+        describeWait("max_unavailable", spec.getMaxUnavailable(), countExtraTasksForMoves());
+    return wait != null ? wait : describeReportWait();
+  }
+
+  private @Nullable String describeReportWait() {
+    int count = table.getCount(SlotFlag.UNREPORTED);
+    return count == 0
+        ? null
+        : "%d tasks have not been reported by their workers yet".formatted(count);
   }
 
   private @Nullable String describeWait(String limitName, int limit, int extraCount) {

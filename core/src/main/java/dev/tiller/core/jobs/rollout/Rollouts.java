@@ -51,6 +51,7 @@ public final class Rollouts {
       SlotFlag.createMask(
           SlotFlag.OUTDATED,
           SlotFlag.OUTDATED_UNAVAILABLE,
+          SlotFlag.UNREPORTED,
           SlotFlag.UNREACHABLE,
           SlotFlag.UPDATE_BLOCKED,
           SlotFlag.RETAINED);
@@ -89,6 +90,8 @@ public final class Rollouts {
   private JobAction.@Nullable RolloutAction findNextStep() {
     if (rollout.getStatus() == Status.SUCCEEDED) {
       return continueSucceededRollout();
+    } else if (JobVersions.hasLostFallback(goal.job())) {
+      return new JobAction.WriteRecords(JobVersions.writeNewFallback(facts.state(), goal.job()));
     } else if (table.hasAny(SlotFlag.UPDATE_PENDING.mask)
         && AvailabilityBudget.countMissingCanaries(goal, table) < 0) {
       return releaseSlots();
@@ -205,7 +208,7 @@ public final class Rollouts {
   /** Returns whether the rollout goes beyond its canaries without {@code job promote}. */
   private boolean isPromotionDue() {
     UpdatePolicy policy = goal.getSpec().getUpdate();
-    // Only a rollout from below feature level 3 has no other version.
+    // Only damage, or a rollout from below feature level 3, leaves no other version.
     boolean nothingToProtect = !goal.isHeld() && !table.hasAny(OUTDATED_FLAGS);
     return policy.getCanary() == 0
         || isStable()

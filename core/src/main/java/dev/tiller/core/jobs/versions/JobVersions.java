@@ -122,15 +122,13 @@ public final class JobVersions {
           Rollout.newBuilder()
               .setVersion(job.getVersion())
               .setStartSequence(spec.getType() == JobType.SYSTEM ? proposed.getSequence() : 0)
-              .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
-      if (previous != null) {
+              .setPromoted(spec.getUpdate().getCanary() == 0 || newRun));
+      if (!newRun) {
         Rollout.Builder rollout = job.getRolloutBuilder();
-        rollout.setStableBlocked(isStableBlocked(proposed.getState(), old, revision));
-        if (!rollout.getPromoted() && job.getStableVersion() == 0) {
-          // Like the stable version, the fallback version needs no canaries.
-          long fallbackRevision = findFallbackRevision(proposed.getState(), old);
-          rollout.setPromoted(fallbackRevision == revision).setFallbackRevision(fallbackRevision);
-          rollout.setFallbackDisabled(!isRestartable(old, fallbackRevision));
+        rollout.setStableBlocked(
+            previous != null && isStableBlocked(proposed.getState(), old, revision));
+        if (old.findVersion(job.getStableVersion()) == null) {
+          setFallback(proposed.getState(), old, job, revision);
         }
         if (!rollout.getPromoted()
             && !old.record().getQuarantineReason().isEmpty()
@@ -147,6 +145,33 @@ public final class JobVersions {
       job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
     return appendVersion(proposed, old, write.setJob(job), spec, revision);
+  }
+
+  /** Returns whether damage has deleted the spec for the slots outside the canaries. */
+  public static boolean hasLostFallback(JobState job) {
+    Job record = job.record();
+    return !record.getRollout().getPromoted()
+        && (record.getStableVersion() != 0 || record.getRollout().getFallbackRevision() != 0)
+        && job.findStableOrFallbackVersion() == null;
+  }
+
+  /** Returns the write that ends {@link #hasLostFallback}. */
+  public static JobWrite writeNewFallback(ClusterState state, JobState job) {
+    Job.Builder record = job.record().toBuilder();
+    setFallback(state, job, record, job.getCurrentVersion().getRevision());
+    return JobWrite.newBuilder().setName(job.name()).setJob(record).build();
+  }
+
+  /** Prepares {@code record} for a rollout of {@code revision} without a stable version. */
+  private static void setFallback(
+      ClusterState state, JobState old, Job.Builder record, long revision) {
+    Rollout.Builder rollout = record.clearStableVersion().getRolloutBuilder();
+    if (!rollout.getPromoted()) {
+      // Like the stable version, the fallback version needs no canaries.
+      long fallbackRevision = findFallbackRevision(state, old);
+      rollout.setPromoted(fallbackRevision == revision).setFallbackRevision(fallbackRevision);
+      rollout.setFallbackDisabled(!isRestartable(old, fallbackRevision));
+    }
   }
 
   /** Returns whether {@code spec} lacks a regexp of the stable version, or else the fallback's. */
@@ -195,8 +220,7 @@ public final class JobVersions {
     }
     List<Long> unpromotedRevisions = listUnpromotedRevisions(job);
     Stream<Long> previousRevisions =
-        Stream.of(
-            job.getCurrentVersion().getRevision(), job.record().getRollout().getFallbackRevision());
+        Stream.of(findCurrentRevision(job), job.record().getRollout().getFallbackRevision());
     return Streams.concat(
             previousRevisions,
             taskRevisions.elementSet().stream(),
@@ -270,7 +294,7 @@ public final class JobVersions {
 
   /** Returns the revisions in the job's history whose last rollout has not passed its canaries. */
   private static List<Long> listUnpromotedRevisions(JobState job) {
-    long current = job.getCurrentVersion().getRevision();
+    long current = findCurrentRevision(job);
     List<Long> revisions = new ArrayList<>(job.record().getUnpromotedRevisionsList());
     revisions.removeIf(revision -> revision == current || job.findRevision(revision) == null);
     if (job.record().hasRollout()
@@ -279,6 +303,12 @@ public final class JobVersions {
       revisions.add(current);
     }
     return revisions;
+  }
+
+  /** Returns 0 if damage has deleted the current spec. */
+  private static long findCurrentRevision(JobState job) {
+    JobVersion current = job.findVersion(job.record().getVersion());
+    return current == null ? 0 : current.getRevision();
   }
 
   /** Returns the write that stops the job. Its version increases, for compare-and-set. */
