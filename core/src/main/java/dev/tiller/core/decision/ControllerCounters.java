@@ -26,6 +26,9 @@ public final class ControllerCounters {
   /** Partitioned rounds whose join threw, so that all their steps were repeated. */
   public final LongAdder failedJoins = new LongAdder();
 
+  /** Steps that threw in a partition for another cause than a limit or a shared resource. */
+  public final LongAdder failedPartitionSteps = new LongAdder();
+
   public final LongAdder lostTasks = new LongAdder();
   public final LongAdder expiredWorkers = new LongAdder();
 

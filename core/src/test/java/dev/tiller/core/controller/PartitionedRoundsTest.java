@@ -19,6 +19,9 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.JobPartitions;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.collections.ListMapper;
@@ -55,6 +58,7 @@ class PartitionedRoundsTest {
   @AfterEach
   void checkJoins() {
     assertThat(fixture.counters.failedJoins.sum()).isEqualTo(expectedFailedJoinCount);
+    assertThat(fixture.counters.failedPartitionSteps.sum()).isZero();
     assertThat(fixture.counters.partitionedSteps.sum() + fixture.counters.repeatedSteps.sum())
         .isPositive();
   }
@@ -503,6 +507,38 @@ class PartitionedRoundsTest {
     fixture.runUntilSettled();
 
     assertThat(commandCount).isBetween(8, 40);
+  }
+
+  /** B9: the ends of the other job's tasks exceed the bytes of a partition. */
+  @Test
+  void passAwaitsTheReportsThatItsPartitionCouldNotRecord() {
+    fleet.addWorkers(4, 1_000, "dc1");
+    JobSpec.Builder spec = createSpec(findName("web", 0), 3, 1);
+    spec.getUpdateBuilder().setMaxParallel(1);
+    fleet.runJob(spec);
+    String otherName = findName("other", 0);
+    fleet.runJob(createSpec(otherName, 200, 1));
+    WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+    for (Task task : fixture.getTasks(otherName)) {
+      addReport(batch, task).setStopReason(StopReason.FAILED).setDetail("x".repeat(512));
+    }
+    addReport(batch, fleet.getTask(spec.getName(), 2)).setReportNumber(1_000);
+    spec.getTaskBuilder().setCommand(0, "v2");
+
+    decideInOneRound(List.of(Command.newBuilder().setWorkerBatch(batch), createPut(spec)));
+
+    assertThat(fleet.getHealthyIndexes(spec.getName())).containsExactly(0, 1);
+  }
+
+  private static TaskReport.Builder addReport(WorkerBatch.Builder batch, Task task) {
+    return batch
+        .addReportsBuilder()
+        .setSession(
+            WorkerSession.newBuilder()
+                .setWorkerId(task.getWorkerId())
+                .setIncarnation(task.getIncarnation()))
+        .addReportsBuilder()
+        .setTaskId(task.getId());
   }
 
   @ParameterizedTest

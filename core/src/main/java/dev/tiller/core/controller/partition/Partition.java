@@ -15,6 +15,7 @@ import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobPartitions;
 import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.apply.SerialTransactionException;
 import dev.tiller.core.state.apply.StateFork;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -57,6 +58,10 @@ final class Partition implements ForkedJobQueue.PassQueue {
   private final List<JobStep> steps = new ArrayList<>();
   private final SequencedMap<String, PassStep> passesByJob = new LinkedHashMap<>();
   private final Set<String> serialJobNames = new HashSet<>();
+
+  /** The reports are left to the leader's thread, so a pass here would decide without them. */
+  private boolean hasSerialReports;
+
   private int taskIdCount;
   private long estimatedCost;
   private ClusterState base = ClusterState.EMPTY;
@@ -131,7 +136,9 @@ final class Partition implements ForkedJobQueue.PassQueue {
   }
 
   private void tryStep(JobStep step) {
-    if (step.isSerial || serialJobNames.contains(step.jobName)) {
+    if (step.isSerial
+        || serialJobNames.contains(step.jobName)
+        || (hasSerialReports && step instanceof PassStep)) {
       serialJobNames.add(step.jobName);
       return;
     }
@@ -147,9 +154,13 @@ final class Partition implements ForkedJobQueue.PassQueue {
               fork.getWork() - startWork,
               fork.getEntryBytes() - savepoint.entryBytes(),
               fork.takeSharedActions());
-    } catch (RuntimeException _) {
-      // If the cause is a fault, the serial step meets it again, and reports it.
+    } catch (RuntimeException e) {
+      // The serial step meets a fault again, and reports it, but not a race between partitions.
+      if (!(e instanceof SerialTransactionException || e instanceof WorkLimit.ExceededException)) {
+        shared.counters().failedPartitionSteps.increment();
+      }
       fork.rollBack(savepoint);
+      hasSerialReports |= step instanceof ReportStep;
       serialJobNames.add(step.jobName);
     }
     fork.setTokenName("");
@@ -197,6 +208,7 @@ final class Partition implements ForkedJobQueue.PassQueue {
     steps.clear();
     causedPasses.clear();
     serialJobNames.clear();
+    hasSerialReports = false;
     reportCostsByFlow.clear();
     taskIdCount = 0;
     estimatedCost = 0;
