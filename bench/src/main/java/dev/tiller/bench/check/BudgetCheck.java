@@ -149,8 +149,7 @@ final class BudgetCheck {
       return 0;
     }
     boolean healthy =
-        !task.neverListedHealthy
-            && task.startUs < stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US)
+        task.startUs < stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US)
             && !stopCauses.wasWorkerInDoubt(task);
     return healthy ? Math.max(outdated ? rolloutLimit : 0, draining ? drainLimit : 0) : 0;
   }

@@ -7,10 +7,12 @@ import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.StopReason;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Checks that a job has extra slots only for a reason: up to {@code max_surge} during a rollout or
@@ -22,12 +24,21 @@ final class ExtraSlotCheck {
    */
   private static final long RENEWAL_MARGIN_US = 3_000_000;
 
+  /** The default {@code progress_deadline}, after which an extra slot ends beside an empty one. */
+  private static final long PROGRESS_DEADLINE_US = 600_000_000;
+
   private final History history;
   private final StopCauses stopCauses;
+  private final Predicate<Run> wasPreempted;
   private final Consumer<Violation> violations;
   private final RangeSet<Long> outages;
 
-  ExtraSlotCheck(History history, StopCauses stopCauses, Consumer<Violation> violations) {
+  ExtraSlotCheck(
+      History history,
+      StopCauses stopCauses,
+      Predicate<Run> wasPreempted,
+      Consumer<Violation> violations) {
+    this.wasPreempted = wasPreempted;
     this.history = history;
     this.stopCauses = stopCauses;
     this.violations = violations;
@@ -44,7 +55,60 @@ final class ExtraSlotCheck {
           || (task.isRunning() && exceedsAllowance(job, extras, extra, history.endUs))) {
         violations.accept(new Violation(Violation.Kind.NEEDLESS_EXTRA_SLOT, task.toString()));
       }
+      if (wasStoppedWhileNeeded(job, extra, task)) {
+        violations.accept(new Violation(Violation.Kind.HEALTHY_TASK_STOPPED, task.toString()));
+      }
     }
+  }
+
+  /** Whether a healthy extra task stopped without a cause, while no other covered for a slot. */
+  private boolean wasStoppedWhileNeeded(MatchedJob job, Expectation extra, TaskRecord task) {
+    if (task.reason != StopReason.JOB_STOPPED
+        || task.stopUs - task.startUs >= PROGRESS_DEADLINE_US - StopCauses.REACTION_US) {
+      return false;
+    }
+    long orderUs = stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US);
+    if (task.startUs >= orderUs
+        || stopCauses.explainsStop(task, extra.job)
+        || stopCauses.wasWorkerInDoubt(task)
+        || mayHaveChanged(job, task)) {
+      return false;
+    }
+    long availableCount =
+        job.job().tasks.stream()
+            .filter(other -> !other.equals(task) && other.startUs <= task.stopUs)
+            .filter(other -> stopCauses.mayAppearRunning(other, orderUs))
+            .filter(other -> !wasSilent(other, extra.job, orderUs, task.stopUs))
+            .mapToInt(other -> other.slot)
+            .distinct()
+            .count();
+    return availableCount < extra.job.count() && !wasPreempted.test(new Run(task, extra));
+  }
+
+  /** Whether a user's change or a failed rollout may have ended the need for {@code task}. */
+  private static boolean mayHaveChanged(MatchedJob job, TaskRecord task) {
+    long fromUs = task.startUs - StopCauses.REACTION_US;
+    return job.expectations().stream()
+            .filter(expectation -> !expectation.extra)
+            .anyMatch(expectation ->
+                expectation.supersedingChange != null
+                    && expectation.supersededUs <= task.stopUs
+                    && expectation.supersedingChange.ackUs > task.startUs)
+        || job.job().tasks.stream()
+            .anyMatch(other ->
+                other.hasExited() && other.stopUs >= fromUs && other.stopUs <= task.stopUs);
+  }
+
+  /** Whether the servers certainly had the task's worker as silent throughout the interval. */
+  private boolean wasSilent(TaskRecord task, TraceJob job, long fromUs, long toUs) {
+    return job.surgeAfterMs() > 0
+        && history.faults.stream()
+            .anyMatch(fault ->
+                fault.event.kind().disablesNode()
+                    && fault.workers.get(task.worker.index())
+                    && fault.effectiveUs
+                        <= fromUs - job.surgeAfterMs() * 1_000L - StopCauses.REACTION_US
+                    && fault.endUs >= toUs);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.tiller.bench.check;
 
+import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.FaultKind;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class FreeCapacity {
   /** The time that an order or a report may take. */
   private static final long RESERVATION_MARGIN_US = 250_000;
+
+  /** The default lease, less the age that it may have when its worker is cut off. */
+  private static final long MIN_DOWN_DELAY_US = 14_000_000;
 
   /** All of a job that decides where it fits. */
   private record Shape(
@@ -60,11 +65,43 @@ final class FreeCapacity {
     this.toUs = toUs;
     this.minPriority = minPriority;
     peakUsages = new AtomicReferenceArray<>(runsByWorker.size());
+    excludeWorkers(_ -> true);
+  }
+
+  /**
+   * Counts the capacity of workers that are cut off and not yet {@code down}, since a task that
+   * fits there preempts nothing. Call it before any search.
+   */
+  FreeCapacity includeDisconnectedWorkers() {
+    excludeWorkers(fault -> !isOnlyDisconnected(fault));
+    return this;
+  }
+
+  /** A task that was assigned during the fault has no record, so its capacity is unknown. */
+  private boolean isOnlyDisconnected(FaultRecord fault) {
+    return fault.event.kind().disablesNode()
+        && !fault.event.kind().endsProcess()
+        && toUs <= fault.startUs + MIN_DOWN_DELAY_US
+        && fault.assignedUntilUs.keySet().stream().allMatch(slot -> hasRunBefore(fault, slot));
+  }
+
+  private boolean hasRunBefore(FaultRecord fault, FaultRecord.SlotId slot) {
+    return history.getJob(slot.jobId()).tasks.stream()
+        .anyMatch(task ->
+            task.slot == slot.slot()
+                && fault.workers.get(task.worker.index())
+                && task.startUs < fault.startUs
+                && task.stopUs > toUs);
+  }
+
+  private void excludeWorkers(Predicate<FaultRecord> isCounted) {
+    unavailableWorkers.clear();
     history.faults.stream()
         .filter(fault -> fault.event.kind() != FaultKind.CORRUPT && fault.startUs <= toUs)
         .filter(fault ->
             fromUs - StopCauses.getAftermathUs(fault) <= fault.endUs
                 || fromUs - RESERVATION_MARGIN_US <= fault.firstRestartUs)
+        .filter(isCounted)
         .forEach(fault -> unavailableWorkers.or(fault.workers));
     history.workers.stream()
         .filter(worker -> worker.addedUs() > fromUs)

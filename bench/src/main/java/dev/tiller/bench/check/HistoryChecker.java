@@ -40,7 +40,9 @@ public final class HistoryChecker {
     jobs.forEach(
         new BudgetCheck(history, stopCauses, workerCheck::wasPreempted, checker::addViolation)
             ::checkJob);
-    jobs.forEach(new ExtraSlotCheck(history, stopCauses, checker::addViolation)::checkJob);
+    jobs.forEach(
+        new ExtraSlotCheck(history, stopCauses, workerCheck::wasPreempted, checker::addViolation)
+            ::checkJob);
     jobs.forEach(new GangCheck(history, stopCauses, checker::addViolation)::checkJob);
     new LimitCheck(history, checker::addViolation).checkJobs(jobs);
     new RequestCheck(history, checker::addViolation).checkAll();

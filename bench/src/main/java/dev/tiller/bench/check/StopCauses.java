@@ -67,7 +67,7 @@ final class StopCauses {
   }
 
   private boolean explainsOwnStop(TaskRecord task, TraceJob job) {
-    if (isLeaseAtRisk(task.worker, task.stopUs, job) || isAgedLeaseCutOff(task, job)) {
+    if (isLeaseAtRisk(task.worker, task.stopUs, job)) {
       return true;
     }
     long deliveryUs = task.stopUs - findEarliestOrderUs(task, REACTION_US);
@@ -123,28 +123,7 @@ final class StopCauses {
     long unreachableUs =
         Outages.measureUs(
             findUnreachable(worker, leaseOutages), timeUs - leaseUs - REACTION_US, timeUs);
-    return unreachableUs >= getShortestRunUs(leaseUs);
-  }
-
-  /**
-   * Whether a fault that outlasts any lease found the task's lease older than a renewal interval,
-   * as it is under a slow leader, and the task ran for what was left of it.
-   */
-  private boolean isAgedLeaseCutOff(TaskRecord task, TraceJob job) {
-    long leaseUs = job.resolveLeaseMs() * 1_000L;
-    return task.reason == StopReason.LEASE_EXPIRED
-        && history.faults.stream()
-            .filter(fault -> fault.event.kind().disablesNode())
-            .filter(fault -> fault.workers.get(task.worker.index()))
-            .anyMatch(fault ->
-                fault.coversTime(task.stopUs, 0)
-                    && fault.endUs - fault.startUs >= leaseUs
-                    && history.findLeaseStartUs(fault, task.worker.index())
-                        <= task.stopUs - getShortestRunUs(leaseUs));
-  }
-
-  private static long getShortestRunUs(long leaseUs) {
-    return leaseUs - Math.min(MAX_LEASE_MARGIN_US, leaseUs * 3 / 10);
+    return unreachableUs >= leaseUs - Math.min(MAX_LEASE_MARGIN_US, leaseUs * 3 / 10);
   }
 
   /** Whether the servers must still have held the slot for the ended task when the run ended. */

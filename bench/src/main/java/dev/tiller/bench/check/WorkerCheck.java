@@ -123,7 +123,7 @@ final class WorkerCheck {
         || stopCauses.explainsStop(task, run.cause().job)) {
       return;
     }
-    if (!expired && wasPreempted(run) && !isSurplusVictim(run, victims)) {
+    if (!expired && wasPreempted(run) && !isSurplusVictim(run, victims) && !hasLowerSurvivor(run)) {
       victims.add(run);
       preemptedCount++;
     } else {
@@ -186,6 +186,27 @@ final class WorkerCheck {
     return hasOtherVictim && usage.fitsWorker(task.worker);
   }
 
+  /** Whether a task of lower priority, which holds all that the victim held, ran on beside it. */
+  private boolean hasLowerSurvivor(Run victim) {
+    TaskRecord task = victim.task();
+    TraceJob job = victim.cause().job;
+    long orderUs = stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US);
+    return !job.hasLimits()
+        && !job.gang()
+        && runsByWorker.get(task.worker.index()).stream()
+            .filter(run -> run.task().startUs < orderUs)
+            .filter(run ->
+                Math.min(run.task().stopUs, run.cause().supersededUs)
+                    > task.stopUs + StopCauses.REACTION_US)
+            .map(run -> run.cause().job)
+            .anyMatch(other ->
+                other.priority() < job.priority()
+                    && !other.gang()
+                    && other.cpu() >= job.cpu()
+                    && other.memoryMb() >= job.memoryMb()
+                    && other.ports().size() >= job.ports().size());
+  }
+
   private List<Expectation> findPreemptors(PreemptionWindow window) {
     return LongStream.rangeClosed(window.firstSecond(), window.lastSecond())
         .boxed()
@@ -220,7 +241,8 @@ final class WorkerCheck {
   private List<Expectation> findBlocked(long second) {
     long fromUs = second * SECOND_US;
     long toUs = fromUs + SECOND_US;
-    var capacity = new FreeCapacity(history, runsByWorker, fromUs, toUs);
+    var capacity =
+        new FreeCapacity(history, runsByWorker, fromUs, toUs).includeDisconnectedWorkers();
     return expectations.parallelStream()
         .filter(waiting -> waiting.wasWaiting(fromUs, toUs))
         .filter(waiting -> capacity.findHost(waiting).isEmpty())

@@ -49,7 +49,6 @@ final class EventBuffer implements TaskObserver {
   @Override
   public void onTaskStarted(String workerName, TaskLaunch launch, long nanos) {
     int gatewayId = getGatewayId.applyAsInt(workerName);
-    getRecorder(workerName).recordStart(launch.getTaskId());
     addEvent(new Event(workerName, nanos, () -> encodeStart(launch).setGatewayId(gatewayId)));
     onFilesUpdated(workerName, launch, launch.getTemplate().getFilesList(), nanos);
   }
@@ -72,13 +71,8 @@ final class EventBuffer implements TaskObserver {
   @Override
   public void onTaskStopped(String workerName, TaskLaunch launch, StopReason reason, long nanos) {
     long taskId = launch.getTaskId();
-    boolean wasListedHealthy = getRecorder(workerName).recordStop(taskId, reason);
-    addEvent(
-        new Event(
-            workerName,
-            nanos,
-            () ->
-                encodeTask(taskId).setStopReason(reason).setNeverListedHealthy(!wasListedHealthy)));
+    getRecorder(workerName).recordStop(taskId, reason);
+    addEvent(new Event(workerName, nanos, () -> encodeTask(taskId).setStopReason(reason)));
   }
 
   @Override

@@ -23,9 +23,6 @@ final class ProtocolRecorder {
 
   private final LongConsumer onEndConfirmed;
 
-  /** The running tasks that no assignment has listed as healthy. */
-  private final LongSet unlistedIds = new LongOpenHashSet(4);
-
   /** The stopped tasks whose end the servers have not confirmed. */
   private final LongSet unconfirmedIds = new LongOpenHashSet(4);
 
@@ -36,17 +33,11 @@ final class ProtocolRecorder {
     this.onEndConfirmed = onEndConfirmed;
   }
 
-  void recordStart(long taskId) {
-    unlistedIds.add(taskId);
-  }
-
-  /** Returns whether an assignment has listed the task as healthy. */
-  boolean recordStop(long taskId, StopReason reason) {
+  void recordStop(long taskId, StopReason reason) {
     // A killed worker reports nothing.
     if (reason != StopReason.WORKER_STOPPED) {
       unconfirmedIds.add(taskId);
     }
-    return !unlistedIds.remove(taskId);
   }
 
   /** Returns when the last granted renewal was sent, or else when this recorder was created. */
@@ -74,11 +65,6 @@ final class ProtocolRecorder {
   }
 
   private void recordAssignment(Assignment assignment) {
-    for (int index = 0;
-        index < assignment.getHealthyTaskIdsCount() && !unlistedIds.isEmpty();
-        index++) {
-      unlistedIds.remove(assignment.getHealthyTaskIds(index));
-    }
     for (int index = 0; index < assignment.getRemovedTaskIdsCount(); index++) {
       confirmEnd(assignment.getRemovedTaskIds(index));
     }

@@ -32,9 +32,6 @@ public final class TaskRecord {
   public long stopUs = History.NEVER;
   public StopReason reason = StopReason.NONE;
 
-  /** It stopped before any assignment listed it as healthy. */
-  public boolean neverListedHealthy;
-
   /** When a server confirmed to the worker that it knows of the stop. */
   public long endConfirmedUs = History.NEVER;
 

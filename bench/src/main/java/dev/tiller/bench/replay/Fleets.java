@@ -262,7 +262,6 @@ final class Fleets implements AutoCloseable {
     if (task != null) {
       task.stopUs = timeUs;
       task.reason = event.getStopReason();
-      task.neverListedHealthy = event.getNeverListedHealthy();
       unconfirmedTasks.put(key, task);
     }
   }

@@ -44,21 +44,17 @@ class AvailabilityRulesTest {
     assertViolations(BUDGET_EXCEEDED, violationCount);
   }
 
-  /** N1081: the report of its start may take any time. */
-  @ParameterizedTest
-  @CsvSource({"true, 0", "false, 1"})
-  void rolloutNeedsNoBudgetForATaskThatWasNeverListedAsHealthy(
-      boolean neverListedHealthy, int violationCount) {
+  /** N1421: the tasks have run for 7 s, whatever the servers knew of them. */
+  @Test
+  void rolloutNeedsItsBudgetForTasksWhoseReportsAreLate() {
     builder.submitJob(0, "j", "'count':2,'max_parallel':1");
     builder.submitJob(7_000, "j", "'count':2,'max_parallel':1,'revision':2");
     for (int slot = 0; slot < 2; slot++) {
-      TaskRecord task = builder.startTask(5, "j", slot, 1, 0);
-      stopTask(task, 7_010);
-      task.neverListedHealthy = neverListedHealthy && slot == 1;
+      stopTask(builder.startTask(5, "j", slot, 1, 0), 7_010);
       builder.startTask(7_100, "j", slot, 2, 0);
     }
 
-    assertViolations(BUDGET_EXCEEDED, violationCount);
+    assertViolations(BUDGET_EXCEEDED, 1);
   }
 
   @ParameterizedTest
@@ -402,5 +398,17 @@ class AvailabilityRulesTest {
     History history = builder.build();
     assertThat(HistoryChecker.checkHistory(history, MatchedJob.matchAll(history)).counts())
         .containsExactlyElementsOf(Collections.nCopies(expectedCount, kind));
+  }
+
+  /** L27: the worker of slot 0 is silent from 1 s to 41 s. */
+  @ParameterizedTest
+  @CsvSource({"39000, 1", "42000, 0"})
+  void extraTaskStopsOnlyOnceItsSlotIsAvailableAgain(long stopMs, int violationCount) {
+    builder.submitJob(0, "j", LONG_LEASE);
+    builder.startTask(5, "j", 0, 1, 0);
+    builder.addFault(FaultKind.ISOLATE, "workers:a", 1_000, 41_000);
+    stopTask(builder.startTask(21_000, "j", 1, 1, 1), stopMs);
+
+    assertViolations(HEALTHY_TASK_STOPPED, violationCount);
   }
 }

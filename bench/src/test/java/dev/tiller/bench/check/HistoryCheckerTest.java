@@ -302,19 +302,13 @@ class HistoryCheckerTest {
     assertThat(findViolations()).isEmpty();
   }
 
-  /** N1522. */
+  /** U108: late renewals before the fault explain no earlier stop. */
   @ParameterizedTest
-  @CsvSource({
-    "16000, 18000, 38000, 0",
-    "16001, 18000, 38000, 1",
-    "16000, 18000, 37999, 1",
-    "16000, 30001, 60000, 1"
-  })
-  void leaseCountsFromTheLastRenewalOnlyInAFaultThatOutlastsAnyLease(
-      long leaseStartMs, long faultStartMs, long faultEndMs, int violationCount) {
+  @CsvSource({"16000, 0", "18000, 1"})
+  void leaseCountsFromTheStartOfAFault(long faultStartMs, int violationCount) {
     replaceTaskAt(30_000, StopReason.LEASE_EXPIRED);
-    builder.addFault(FaultKind.ISOLATE, "workers:a", faultStartMs, faultEndMs);
-    builder.recordLeaseStart(0, leaseStartMs);
+    builder.addFault(FaultKind.ISOLATE, "workers:a", faultStartMs, 38_000);
+    builder.recordLeaseStart(0, 16_000);
 
     assertThat(findViolations()).filteredOn(HEALTHY_TASK_STOPPED::equals).hasSize(violationCount);
   }
@@ -372,6 +366,40 @@ class HistoryCheckerTest {
     if (violationCount > 0) {
       builder.startTask(5_120, "victim", 0, 1, 0);
     }
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(violationCount);
+  }
+
+  /** L27. */
+  @ParameterizedTest
+  @CsvSource({"39, 450, 1", "40, 450, 0", "39, 400, 0"})
+  void preemptionBesideAnEqualTaskOfLowerPriorityIsAViolation(
+      int survivorPriority, int survivorCpu, int violationCount) {
+    builder.submitJob(0, "victim", "'priority':40,'cpu':450");
+    builder.submitJob(
+        0, "survivor", "'priority':%d,'cpu':%d".formatted(survivorPriority, survivorCpu));
+    builder.submitJob(0, "neighbor", "'priority':90,'cpu':900");
+    builder.submitJob(8_100, "other", "'priority':60,'cpu':550");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 8_105);
+    builder.startTask(5, "survivor", 0, 1, 0);
+    builder.startTask(5, "neighbor", 0, 1, 1);
+    builder.startTask(8_110, "other", 0, 1, 0);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(violationCount);
+  }
+
+  /** L27: the empty worker b is cut off at 1 s, and is down a lease later. */
+  @ParameterizedTest
+  @CsvSource({"10000, 1", "30000, 0"})
+  void preemptionByATaskThatFitsOnADisconnectedWorkerIsAViolation(long atMs, int violationCount) {
+    builder.submitJob(0, "victim", "'cpu':450");
+    builder.addFault(FaultKind.ISOLATE, "workers:b", 1_000, 40_000);
+    builder.submitJob(atMs, "other", "'priority':60,'cpu':600");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), atMs + 5);
+    builder.startTask(atMs + 10, "other", 0, 1, 0);
+    builder.startTask(41_000, "victim", 0, 1, 1);
 
     assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
         .isEqualTo(violationCount);

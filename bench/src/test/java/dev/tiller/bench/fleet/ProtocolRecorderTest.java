@@ -57,22 +57,9 @@ class ProtocolRecorderTest {
   }
 
   @Test
-  void taskIsHealthyOnlyIfAnAssignmentSaidSo() {
-    recorder.recordStart(1);
-    recorder.recordStart(2);
-
-    deliverMessage(
-        GatewayMessage.newBuilder()
-            .setAssignment(Assignment.newBuilder().addHealthyTaskIds(1).addUnhealthyTaskIds(2)));
-
-    assertThat(recorder.recordStop(1, StopReason.JOB_STOPPED)).isTrue();
-    assertThat(recorder.recordStop(2, StopReason.JOB_STOPPED)).isFalse();
-  }
-
-  @Test
   void endIsConfirmedOnceByTheAnswerToItsReportOrByItsRemoval() {
     for (int taskId = 1; taskId <= 2; taskId++) {
-      var _ = recorder.recordStop(taskId, StopReason.JOB_STOPPED);
+      recorder.recordStop(taskId, StopReason.JOB_STOPPED);
       TaskReport.Builder report =
           TaskReport.newBuilder().setTaskId(taskId).setStopReason(StopReason.JOB_STOPPED);
       connection.sendMessage(
