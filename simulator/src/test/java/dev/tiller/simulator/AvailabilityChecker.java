@@ -59,10 +59,32 @@ final class AvailabilityChecker {
         throw new Violation(
             "taskId=%d of job=%s stops without its shutdown delay", stopped.getId(), job.name());
       }
-      if (hasBudget && isAvailable(before, old)) {
+      if (hasBudget && !Slots.isReported(stopped) && old.getPredecessorsCount() == 0) {
+        checkUnreportedStop(before, job, old.getIndex(), stopped, wallMillis);
+      } else if (hasBudget && isAvailable(before, old)) {
         checkStop(before, job, old.getIndex(), stopped, availableCount, hasExtraSlot, wallMillis);
         availableCount--;
       }
+    }
+  }
+
+  /** A task without a report may be running, so an update or a drain must wait for one. */
+  private static void checkUnreportedStop(
+      ClusterState state, JobState job, int index, Task task, long wallMillis) {
+    boolean needsBudget =
+        switch (task.getStopReason()) {
+          case UPDATED -> job.getSpec().getUpdate().getMaxParallel() > 0;
+          case REBALANCED -> true;
+          case DRAINED ->
+              wallMillis < state.findWorker(task.getWorkerId()).worker().getDrainDeadlineAtMs();
+          default -> false;
+        };
+    if (needsBudget
+        && index < job.getSpec().getCount()
+        && job.findRevision(task.getRevision()) != null) {
+      throw new Violation(
+          "taskId=%d of job=%s stops as %s before its first report",
+          task.getId(), job.name(), task.getStopReason());
     }
   }
 
@@ -86,11 +108,13 @@ final class AvailabilityChecker {
       long wallMillis) {
     JobSpec spec = job.getSpec();
     long deadlineMillis = state.findWorker(task.getWorkerId()).worker().getDrainDeadlineAtMs();
+    // Only a stop with a delay records the time of its decision.
+    long stopMillis = task.getShutdownDelayMs() > 0 ? task.getWithdrawnAtMs() : wallMillis;
     int limit =
         switch (task.getStopReason()) {
           case UPDATED -> spec.getUpdate().getMaxParallel();
           case REBALANCED -> spec.getMaxUnavailable();
-          case DRAINED -> wallMillis < deadlineMillis ? spec.getMaxUnavailable() : -1;
+          case DRAINED -> stopMillis < deadlineMillis ? spec.getMaxUnavailable() : -1;
           default -> -1;
         };
     if (task.getStopReason() == StopReason.SCALED_DOWN && index < spec.getCount()) {

@@ -258,6 +258,7 @@ final class Clients {
     lateness.forgetDecisions();
     for (Write write : writes) {
       if (write.committedSequence > sequence) {
+        lateness.forgetAnswers(write.command.getIdempotencyKey().getHigh());
         write.committedResult = null;
         write.committedSequence = 0;
       }

@@ -23,6 +23,7 @@ final class LatenessChecker {
   final class Attempt {
     private final long sentNanos = events.getNowNanos();
     private long expiryNanos = sentNanos + MAX_SENT_NANOS;
+    private long answerNanos = Long.MAX_VALUE;
 
     void recordAcceptance() {
       expiryNanos = Math.min(expiryNanos, events.getNowNanos() + MAX_ACCEPTED_NANOS);
@@ -31,7 +32,7 @@ final class LatenessChecker {
     /** A server whose clock is too fast gives up too early. */
     void recordAnswer(Server server) {
       if (!server.clock.hasRunFast()) {
-        expiryNanos = Math.min(expiryNanos, events.getNowNanos());
+        answerNanos = Math.min(answerNanos, events.getNowNanos());
       }
     }
   }
@@ -58,7 +59,9 @@ final class LatenessChecker {
     if (attempts.isEmpty()) {
       return;
     }
-    if (attempts.stream().allMatch(attempt -> attempt.expiryNanos < minDecisionNanos)) {
+    if (attempts.stream()
+        .allMatch(
+            attempt -> Math.min(attempt.expiryNanos, attempt.answerNanos) < minDecisionNanos)) {
       throw new Violation(
           "key=%d was decided after a write that began at %d ms, when all its attempts had expired",
           key, minDecisionNanos / MILLISECOND);
@@ -69,5 +72,15 @@ final class LatenessChecker {
   /** The writes of a lost part of the history precede no others. */
   void forgetDecisions() {
     minDecisionNanos = 0;
+  }
+
+  /**
+   * The history that answered {@code key} is lost. A survivor may have decided another copy of an
+   * attempt, within its age limit.
+   */
+  void forgetAnswers(long key) {
+    attemptsByKey
+        .getOrDefault(key, List.of())
+        .forEach(attempt -> attempt.answerNanos = Long.MAX_VALUE);
   }
 }

@@ -110,7 +110,7 @@ final class LogChecker {
               : TransactionApplier.applyTransaction(state, transaction, entry.getSequence());
       for (JobWrite write : transaction.getJobWritesList()) {
         if (!transaction.getRepair()) {
-          checkWrite(write, state, next, entry.getProposedAtMs());
+          checkWrite(write, state, next);
           availability.checkWrite(write, state, entry.getProposedAtMs());
         }
         String wrongStart = fallbacks.followWrite(write, state, next);
@@ -145,8 +145,7 @@ final class LogChecker {
     }
   }
 
-  private void checkWrite(
-      JobWrite write, ClusterState before, ClusterState after, long wallMillis) {
+  private void checkWrite(JobWrite write, ClusterState before, ClusterState after) {
     JobState job = after.findVisibleJob(write.getName());
     Set<Completion> completions =
         completionsByJob.computeIfAbsent(write.getName(), _ -> new HashSet<>());
@@ -174,11 +173,13 @@ final class LogChecker {
           throw new Violation(
               "the completed slot=%d of job=%s runs again", slot.getIndex(), write.getName());
         }
-        checkPlacement(
-            job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()), wallMillis);
+        checkPlacement(job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()));
       }
     }
     checkParallelism(write, job, before);
+    if (old != null && old.isVisible()) {
+      RolloutChecker.checkSuccess(before, old, write.getJob());
+    }
     GangChecker.checkWrite(write, job, before);
     if (write.getPutVersionsCount() > 0) {
       checkLaunch(write);
@@ -219,7 +220,7 @@ final class LogChecker {
 
   /** {@code slots} are the job's slots at the moment of the placement. */
   private static void checkPlacement(
-      JobState job, IntTrie<Slot> slots, Slot old, Slot slot, WorkerState worker, long wallMillis) {
+      JobState job, IntTrie<Slot> slots, Slot old, Slot slot, WorkerState worker) {
     Task task = slot.getTask();
     JobSpec spec = job.findRevision(task.getRevision()).getSpec();
     boolean sharesWorker =
@@ -229,8 +230,7 @@ final class LogChecker {
                     && other.getIndex() != slot.getIndex()
                     && other.getTask().getWorkerId() == worker.id());
     // A system task cannot leave its worker, so an update replaces it there until a drain's
-    // deadline,
-    // once the new revision is proven.
+    // deadline, once the new revision is proven.
     boolean updatesSystemTask =
         spec.getType() == JobType.SYSTEM
             && slot.getPredecessorsCount() > 0
@@ -238,7 +238,7 @@ final class LogChecker {
             && old != null
             && !Slots.isStopping(old.getTask())
             && old.getTask().getRevision() != task.getRevision()
-            && wallMillis < worker.worker().getDrainDeadlineAtMs()
+            && getUpdateMillis(slot) < worker.worker().getDrainDeadlineAtMs()
             && isProven(job, slots, task.getRevision());
 
     if (job.record().getStopped()
@@ -257,6 +257,12 @@ final class LogChecker {
       throw new Violation(
           "taskId=%d of job=%s is placed before its dependencies", task.getId(), job.name());
     }
+  }
+
+  /** Returns when the leader replaced the slot's task. Its entry may have been sealed later. */
+  private static long getUpdateMillis(Slot slot) {
+    return slot.getTask().getRequestedAtMs()
+        - slot.getPredecessorsList().getLast().getShutdownDelayMs();
   }
 
   private static boolean isProven(JobState job, IntTrie<Slot> slots, long revision) {

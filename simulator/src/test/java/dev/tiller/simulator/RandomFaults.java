@@ -40,6 +40,7 @@ final class RandomFaults {
   private final Server untrustedServer;
 
   private final int diskFaultPercent;
+  private boolean hasDamagedRecords;
 
   RandomFaults(
       Cluster cluster,
@@ -78,6 +79,28 @@ final class RandomFaults {
             }
             diskFaults.takeImage(server);
           });
+    }
+    events.scheduleAction(durationNanos + 60 * SECOND, this::restartSecondDamagedServer);
+  }
+
+  /**
+   * A mapped file holds primary records too. If two servers with damaged ones leave no majority
+   * that can confirm a snapshot, the status asks the operator to restart one.
+   */
+  private void restartSecondDamagedServer() {
+    long voterCount = cluster.servers.stream().filter(server -> server.isVoter).count();
+    if (!hasDamagedRecords || untrustedServer.isServing() || voterCount > 4) {
+      return;
+    }
+    for (Server server : cluster.servers) {
+      if (server.id != untrustedServer.id
+          && server.isUp()
+          && server.hasLatentDamage
+          && !server.isServing()) {
+        events.traceLine(() -> "the operator restarts the damaged " + server);
+        server.crashProcess(true);
+        server.start();
+      }
     }
   }
 
@@ -362,6 +385,7 @@ final class RandomFaults {
     kinds.put(
         "skipped entry on " + untrustedServer, () -> untrustedServer.getLog().skipNextEntry());
     String kind = events.drawElement(List.copyOf(kinds.keySet()));
+    hasDamagedRecords |= kind.endsWith(" on " + untrustedServer);
     return createFault(kind + ", job", job, kinds.get(kind), () -> {});
   }
 }

@@ -40,6 +40,7 @@ final class RandomOperations {
           List<Integer> ids = candidates.stream().map(server -> server.hostId).toList();
           List<Integer> otherIds =
               faults.getServerHostIds().stream().filter(id -> !ids.contains(id)).toList();
+          events.traceLine(() -> "FAULT partition %s and %s".formatted(ids, otherIds));
           Runnable undo = faults.partitionServers(ids, otherIds);
           events.scheduleAction(
               events.random.nextLong(durationNanos / 3),
