@@ -96,7 +96,7 @@ final class Damage {
         });
   }
 
-  private static ClusterState deleteJob(ClusterState state, String jobName) {
+  static ClusterState deleteJob(ClusterState state, String jobName) {
     Transaction transaction =
         createUncheckedTransaction(JobWrite.newBuilder().setName(jobName).setDeleteJob(true));
     return TransactionApplier.applyTransaction(state, transaction, state.getSequence());

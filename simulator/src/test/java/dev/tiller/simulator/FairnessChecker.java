@@ -6,6 +6,7 @@ import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
@@ -230,13 +231,12 @@ final class FairnessChecker {
     Rollout rollout = blocked.record.getRollout();
     if (job == null
         // It may lack seats. ProgressChecker checks that it gets them.
-        || Placements.countSeats(job.getSpec().getTask().getResources()) > 0
+        || Placements.countSeats(getVacancySpec(job).getTask().getResources()) > 0
         // Room on one worker is of no use to a gang. ProgressChecker checks that it starts.
         || job.getSpec().getGang()
         || state.getClusterInfo().getHoldMs() > 0
         || (job.getSpec().getDependsOnCount() > 0 && !job.record().getDependenciesMet())
-        || (blocked.record.hasRollout()
-            && (!rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED))
+        || (!rollout.getPromoted() && rollout.getFallbackDisabled())
         || !isUsable(worker, jobName)) {
       return false;
     }
@@ -302,9 +302,18 @@ final class FairnessChecker {
         && !worker.worker().hasFault();
   }
 
+  /** Returns the spec that a slot starts if it has never had a task. */
+  private static JobSpec getVacancySpec(JobState job) {
+    Rollout rollout = job.record().getRollout();
+    boolean isHeld = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
+    JobVersion fallback =
+        isHeld && !job.getSpec().getGang() ? job.findStableOrFallbackVersion() : null;
+    return fallback == null ? job.getSpec() : fallback.getSpec();
+  }
+
   /** Returns how many tasks of {@code job} fit beside the worker's tasks and {@code added}. */
   private static int countFits(WorkerState worker, JobState job, Resources added) {
-    JobSpec spec = job.getSpec();
+    JobSpec spec = getVacancySpec(job);
     boolean isOnePerWorker = Placements.requiresDistinctHosts(spec);
     if (!Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
         || (isOnePerWorker

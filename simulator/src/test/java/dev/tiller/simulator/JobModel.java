@@ -41,8 +41,9 @@ import java.util.stream.Stream;
 final class JobModel {
   private static final int RETAINED_VERSION_COUNT = 6;
 
-  private static final class ExpectedJob {
+  static final class ExpectedJob {
     final Map<Long, JobSpec> specsByVersion = new HashMap<>();
+    final Set<Long> deletedVersions = new HashSet<>();
     long version;
     boolean stopped;
 
@@ -77,7 +78,7 @@ final class JobModel {
 
     /**
      * An automatic revert keeps the later changes that replaced no task. Its count is that of the
-     * last such change, or of a later version if the cluster's history has a gap.
+     * last such change, or of a later version that follows a gap in the cluster's history.
      */
     JobSpec buildRevertedSpec(long restoredVersion, JobSpec actual) {
       JobSpec.Builder spec = specsByVersion.get(restoredVersion).toBuilder();
@@ -87,8 +88,9 @@ final class JobModel {
         JobSpec after = specsByVersion.get(number);
 
         if (JobSpecs.computeRevision(before, 0) == JobSpecs.computeRevision(after, 0)) {
-          if (before.getCount() != after.getCount()) {
+          if (before.getCount() != after.getCount() || before.equals(after)) {
             counts.clear();
+            counts.add(after.getCount());
           }
           Stream.of("priority", "restart", "max_unavailable", "shutdown_delay_ms", "surge_after_ms")
               .map(JobSpec.getDescriptor()::findFieldByName)
@@ -96,7 +98,9 @@ final class JobModel {
               .forEach(field -> spec.setField(field, after.getField(field)));
           keepUpdatePolicy(spec, before.getUpdate(), after.getUpdate());
         }
-        counts.add(after.getCount());
+        if (deletedVersions.contains(number - 1)) {
+          counts.add(after.getCount());
+        }
       }
       if (!counts.contains(actual.getCount())) {
         throw new Violation(
@@ -279,6 +283,9 @@ final class JobModel {
               .anyMatch(file -> file.getOnChange().equals("restart"))) {
         job.addVersion(job.getSpec().toBuilder().setRestartId(job.version + 1).build(), false);
       }
+    }
+    if (job != null) {
+      job.deletedVersions.addAll(write.getDeletedVersionsList());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.simulator;
 
 import com.google.common.collect.Streams;
+import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.jobs.schedule.CronSchedule;
 import dev.tiller.core.model.JobSpec;
@@ -66,7 +67,12 @@ final class ProgressChecker {
 
   /** Ignores the jobs that fail {@code isChecked}. */
   String findProblem(Predicate<JobState> isChecked) {
-    state = cluster.getState();
+    return findProblem(cluster.getState(), isChecked);
+  }
+
+  /** Takes {@code checkedState} for the cluster's. */
+  String findProblem(ClusterState checkedState, Predicate<JobState> isChecked) {
+    state = checkedState;
     if (cluster.clients.getRetryingCount() > 0) {
       return cluster.clients.getRetryingCount() + " writes have no answer";
     }
@@ -87,6 +93,11 @@ final class ProgressChecker {
       return server
           + " does not serve: "
           + (server.isUp() ? server.getNode().getStatus().unavailableReason() : "down");
+    }
+    ControllerCounters counters = server.getNode().getCounters().controller;
+    long failureCount = counters.failedPartitionSteps.sum() + counters.failedJoins.sum();
+    if (failureCount > 0 && !cluster.logChecker.isDamageExpected()) {
+      throw new Violation("%s has had failureCount=%d in partitioned rounds", server, failureCount);
     }
     ClusterState local = server.getNode().getLocalState();
     return local.getDigest() == state.getDigest()
@@ -124,11 +135,7 @@ final class ProgressChecker {
     boolean overdue =
         worker.isDraining()
             && worker.worker().getDrainDeadlineAtMs() <= cluster.getWallMillis() + 60_000;
-    return overdue
-            && worker.slots().stream()
-                .anyMatch(slot -> !isQuarantined(state.findJob(slot.jobName())))
-        ? machine + " is not drained"
-        : null;
+    return overdue && !worker.slots().isEmpty() ? machine + " is not drained" : null;
   }
 
   private Machine findMachine(WorkerState worker) {
@@ -291,7 +298,7 @@ final class ProgressChecker {
 
   /** A task keeps running while no worker that it may use can download for the successor. */
   private static boolean isDownloadFailing(JobState job, Slot slot, Machine machine) {
-    // If it fails on all workers, the rollout can have succeeded on those that had the artifact.
+    // RolloutChecker limits the outdated tasks beside which the rollout has succeeded.
     boolean wasPassed =
         job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
             && slot.getDownload().getStatus() == SlotDownload.Status.FAILED;
@@ -420,6 +427,11 @@ final class ProgressChecker {
       } else if (mayStartFallback(job, fallback, ownWorkers)) {
         fits = fitsAny(job, fallback.version().getSpec(), ownWorkers);
       } else {
+        // Only a promotion that is still to come explains an empty slot by itself.
+        blocked |=
+            !fallback.startsTasks()
+                && indexes.contains(index)
+                && job.record().getRollout().getStatus() == Rollout.Status.FAILED;
         continue;
       }
       if (fits) {

@@ -5,10 +5,15 @@ import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.apply.TransactionApplier;
 import dev.tiller.simulator.TaskChecker.Run;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import org.junit.jupiter.api.Test;
@@ -155,6 +160,46 @@ class ProgressCheckerTest extends DirectedTest {
     assertThat(getJob("service").record().getRollout().getStatus())
         .isEqualTo(Rollout.Status.FAILED);
     assertThat(new ProgressChecker(cluster).findProblem()).isNull();
+  }
+
+  /** U100. The first version fits nowhere, so only the canary of the second can start. */
+  @Test
+  void emptySlotOfAFailedRolloutIsReportedUnlessItHasAReason() {
+    startCluster(3, 1);
+    JobSpec.Builder spec = setCpu(Jobs.createService("service", 2), 100_000);
+    spec.getUpdateBuilder().setCanary(1).setAutoPromote(false).setProgressDeadlineMs(5_000);
+    spec.getRestartBuilder().setMaxAttempts(1);
+    runJob(spec);
+    runJob(Jobs.makeFailing(setCpu(setCommand(spec, "v2"), 100), 0));
+    Job record = getJob("service").record();
+    assertThat(record.getRollout().getStatus()).isEqualTo(Rollout.Status.FAILED);
+    assertThat(record.getBlockedReason()).contains("no earlier version can start");
+
+    JobWrite.Builder write =
+        JobWrite.newBuilder().setName("service").setJob(record.toBuilder().clearBlockedReason());
+    ClusterState unexplained =
+        TransactionApplier.applyTransaction(
+            cluster.getState(),
+            Transaction.newBuilder().addJobWrites(write).build(),
+            cluster.getState().getSequence());
+
+    assertThat(new ProgressChecker(cluster).findProblem(unexplained, _ -> true))
+        .contains("is blocked without a reason");
+  }
+
+  /** L27. */
+  @Test
+  void taskOfAQuarantinedJobIsReportedUntilItsDrainHasStoppedIt() {
+    startCluster(3, 1);
+    runJob(Jobs.createService("service", 1));
+    new Damage(cluster).removeJobSpec(cluster.findLeader(), "service");
+    cluster.runUntilSettled();
+
+    execute(Jobs.drainWorker(cluster.machines.getFirst().info.getName(), true, 5_000));
+
+    assertThat(new ProgressChecker(cluster).findProblem()).contains("is not drained");
+    cluster.runUntilSettled();
+    assertThat(getRunning("service")).isEmpty();
   }
 
   /**

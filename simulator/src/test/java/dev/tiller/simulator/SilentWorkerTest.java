@@ -70,6 +70,19 @@ class SilentWorkerTest extends DirectedTest {
     assertThat(listLateJobs(0, 5 * SECOND)).isEmpty();
   }
 
+  /** U113: the expected failure above would also hide a checker's violation with this timing. */
+  @Test
+  void jobsOfTheFirstSecondAfterTheLossStartWithinThirtySeconds() {
+    startFleet();
+    Runnable heal = isolateMachines(listMachines("dc0"));
+
+    submitJobs(getFollower(), SECOND);
+    cluster.runFor(30 * SECOND);
+    heal.run();
+
+    assertThat(listLateJobs(0, 30 * SECOND)).isEmpty();
+  }
+
   @Test
   void idleDatacenterIsAvoidedBeforeItGetsATask() {
     startFleet();
