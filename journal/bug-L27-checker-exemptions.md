@@ -5,7 +5,9 @@
 **Symptom and cause.** After failing runs, several checkers were changed to accept more, so they might hide a broken promise. Also, no test had a
 log listener that throws in apply, and CI skipped seven worker tests.
 
-**Status: partly open.** A model compared the checkers' source with the documented promises. The rows that say "Closed" had their exemption removed afterwards; 15,000 simulator seeds then showed no violation of the stricter rules. "Open" below means that the checker could miss a violation, not that one was seen.
+The rows that say "Open" are continued in [a later entry](bug-U99-relaxed-checkers.md).
+
+**Status at the time: partly open.** A model compared the checkers' source with the documented promises. The rows that say "Closed" had their exemption removed afterwards; 15,000 simulator seeds then showed no violation of the stricter rules. "Open" below means that the checker could miss a violation, not that one was seen.
 
 ## The simulator's checkers
 

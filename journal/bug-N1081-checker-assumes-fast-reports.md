@@ -1,5 +1,7 @@
 # N1081, N1522: the benchmark's checks assumed that the servers answer quickly
 
+The changes of `BudgetCheck` and `StopCauses` were [undone](bug-U99-relaxed-checkers.md): they hid real violations.
+
 **Symptom.** Overloaded runs reported `budget_exceeded`, `needless_extra_slot` and `healthy_task_stopped`, for which the cluster was probably not to blame. [The first cases](parallel-rounds-under-faults.md) kept no records.
 
 **Cause.** The checks saw only starts and stops, and took from constants what the servers knew. In one run of `wave --with all` on a busy machine, the confirmation of a stop often took 2 to 3 s.
