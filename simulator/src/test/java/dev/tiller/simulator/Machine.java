@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.agent.Agent;
 import dev.tiller.worker.agent.AgentConfig;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
@@ -16,6 +17,7 @@ import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A worker machine, which runs the production agent and supervisor with simulated tasks. */
@@ -26,6 +28,9 @@ final class Machine {
 
   /** Selects the messages that a faulty gateway withholds from this machine. */
   Predicate<GatewayMessage> dropsMessage = _ -> false;
+
+  /** Gets each message that the agent sends. */
+  Consumer<WorkerMessage> messageListener = _ -> {};
 
   /** Selects the reports that a gateway loses. */
   Predicate<TaskReport> dropsReport = _ -> false;

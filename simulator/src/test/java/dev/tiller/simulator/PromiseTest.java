@@ -12,7 +12,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.server.context.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -337,39 +337,25 @@ class PromiseTest extends DirectedTest {
     assertThat(waitNanos).isGreaterThan(PROMISE_NANOS - 2 * SECOND);
   }
 
-  /** Each grant arrives after the next renewal has been sent, which an older state might grant. */
+  /** A pending renewal may have committed before the change, and its grant has the former terms. */
   @Test
   void workerWithAPendingRenewalIsNotReleasedFromTheFormerTerms() {
     Machine machine = startOneTask().machine;
-    int workerId = getJob("service").slots().get(0).getTask().getWorkerId();
     var grantCount = new AtomicInteger();
     machine.dropsMessage =
         message ->
             message.hasGrant()
                 && message.getGrant().getPromiseTerms().getVotersCount() == 4
                 && grantCount.incrementAndGet() > 1;
-    var termsSequencesByRequest = new HashMap<Long, Long>();
-    for (Server server : cluster.servers) {
-      Faults.filterBatches(
-          server,
-          forwarded -> {
-            forwarded.getCommand().getWorkerBatch().getRenewalsList().stream()
-                .filter(renewal -> renewal.getWorkerId() == workerId)
-                .forEach(renewal ->
-                    termsSequencesByRequest.put(
-                        renewal.getRequestId(), renewal.getTermsSequence()));
-            return forwarded;
-          });
-    }
+    List<Long> termsSequences = new ArrayList<>();
+    machine.messageListener = message -> termsSequences.add(message.getRenew().getTermsSequence());
     cluster.operator.addServer(0, true);
     cluster.runUntil("four grants", 30 * SECOND, () -> grantCount.get() >= 4);
     machine.dropsMessage = _ -> false;
 
     long changeSequence =
         cluster.getState().getClusterInfo().getFormerPromiseTerms(0).getSequence();
-    assertThat(termsSequencesByRequest.values())
-        .filteredOn(sequence -> sequence >= changeSequence)
-        .hasSize(1);
+    assertThat(termsSequences).filteredOn(sequence -> sequence >= changeSequence).hasSize(1);
   }
 
   @Test

@@ -77,6 +77,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
 
   @Override
   public void sendMessage(WorkerMessage message) {
+    machine.messageListener.accept(message);
     WorkerMessage sent = message.hasReports() ? filterReports(message) : message;
     sendToGateway(() -> serverEnd.receiveMessage(sent));
   }
