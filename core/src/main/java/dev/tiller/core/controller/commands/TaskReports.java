@@ -25,6 +25,7 @@ import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.WorkIds;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.apply.ReportPrefetcher;
 import java.util.ArrayList;
@@ -141,7 +142,8 @@ public final class TaskReports {
         if (task != null
             && task.getWorkerId() == worker.id()
             && task.getIncarnation() == getIncarnation(reports.getSession(), report)) {
-          if (!Slots.isInDoubt(task, proposed.getState().getClusterInfo())) {
+          if (!Slots.isInDoubt(task, proposed.getState().getClusterInfo())
+              || report.getWorkId() == WorkIds.computeId(job, index, task.getRevision())) {
             recordReport(changes, slot, task, report);
           } else if (report.getStopReason() != StopReason.NONE) {
             recordReport(
