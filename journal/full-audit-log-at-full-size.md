@@ -1,7 +1,7 @@
 # The main job beside a full audit log
 
 **Question.** Does the wave at full size, in several namespaces, run without a violation while the audit log evicts throughout, and through restarts of all servers?
-Version 0.4.0 stopped there ([N1605](bug-N1605-full-audit-log.md)). The replayer's history of such a run and five servers do not fit one machine beside other work, so it runs on separate machines.
+Version 0.4.0 stopped there ([N1605](bug-N1605-audit-log-changes-in-place.md)). The replayer's history of such a run and five servers do not fit one machine beside other work, so it runs on separate machines.
 
 **Method.** Commit 47750589. Five servers, a replayer and three fleet hosts, each with 8 vCPUs and 32 GiB, and round trips of 1.8 ms.
 330,000 changes of jobs with long names, in two namespaces, first filled the log until its oldest records were gone. Those jobs were purged.
