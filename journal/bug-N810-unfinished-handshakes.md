@@ -20,7 +20,7 @@ Each timeout takes effect only after the event loop has polled the socket again,
 
 Single runs on loopback, at a load average of 50 to 90.
 
-One real server with 1,024 open files. Each port gets 450 sockets that send nothing, and reconnect when closed. Then a real worker enrols.
+One real server with 1,024 open files. Each port gets 450 sockets that send nothing or three bytes, and reconnect when closed. Then a real worker enrols.
 
 | Version | Open files | "Too many open files" | `cluster status` | Worker ready |
 |---|---|---|---|---|
