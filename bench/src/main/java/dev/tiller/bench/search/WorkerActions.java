@@ -34,6 +34,7 @@ final class WorkerActions {
     CORDON,
     UNCORDON,
     MISS_PROBES,
+    REPORT_EARLIER_TASK,
     ENROL,
     SILENCE,
     DISCONNECT,
@@ -162,6 +163,7 @@ final class WorkerActions {
                           .setName(node.info.getName())
                           .setEnable(change == Change.CORDON)));
       case MISS_PROBES -> reportMissedProbes(node);
+      case REPORT_EARLIER_TASK -> reportEarlierTask(node);
       case ENROL ->
           cluster.submitCommand(
               Command.newBuilder()
@@ -231,6 +233,19 @@ final class WorkerActions {
           .setIncarnation(worker.incarnation())
           .setObservedSequence(cluster.getState().getSequence());
     }
+    cluster.workers.queueBatch(batch);
+  }
+
+  /** As after a restore from a backup that lacks the task. */
+  private void reportEarlierTask(WorkerModel.Node node) {
+    WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+    batch
+        .addEarlierTaskReportsBuilder()
+        .setWorkerName(node.info.getName())
+        .addTasksBuilder()
+        .setTaskId(1)
+        .setJobName("g0-0")
+        .setCompleted(true);
     cluster.workers.queueBatch(batch);
   }
 
