@@ -350,6 +350,7 @@ public final class StateBudget {
       }
       bytes += chargeRevertVersion(job, stable);
     }
+    bytes += chargeEarlierRoutes(job, spec);
     for (TagChange change : record.getTagChangesList()) {
       bytes += 2L * (SpecPart.ELEMENT_BYTES + change.getTag().length());
     }
@@ -358,6 +359,34 @@ public final class StateBudget {
     long classBits = active && limitsWorkers ? 1 : 0;
     return new NamespaceCharge(
         JOB_BYTES + HISTORY_BYTES + bytes, bytesPerWorker * Byte.SIZE + classBits);
+  }
+
+  /**
+   * The routes since the stable version are claimed in the importers of {@code current}, which may
+   * be more than those for which their own versions are charged.
+   */
+  private static long chargeEarlierRoutes(JobState job, JobSpec current) {
+    int importerCount = current.getExport().getNamespacesCount();
+    if (importerCount < 2) {
+      return 0;
+    }
+    return job.versions().stream()
+        .filter(version -> version.getVersion() >= job.record().getStableVersion())
+        .map(version -> version.getSpec().getExport())
+        .filter(export ->
+            export.getClaimedRoutesCount() > 0 && export.getNamespacesCount() < importerCount)
+        .distinct()
+        .mapToLong(export -> chargeForImporters(export, current) - SpecPart.chargeExport(export))
+        .sum();
+  }
+
+  /** Returns the charge of {@code export} if it had the namespaces of {@code current}. */
+  private static long chargeForImporters(Export export, JobSpec current) {
+    return SpecPart.chargeExport(
+        export.toBuilder()
+            .clearNamespaces()
+            .addAllNamespaces(current.getExport().getNamespacesList())
+            .build());
   }
 
   /** An automatic revert cannot be refused, so the job is charged for it while it may happen. */
@@ -383,9 +412,8 @@ public final class StateBudget {
     long exportBytes = 0;
     for (JobVersion version : job.versions()) {
       if (current.hasExport() && version.getVersion() >= stable.getVersion()) {
-        Export.Builder export = version.getSpec().getExport().toBuilder().clearNamespaces();
-        export.addAllNamespaces(current.getExport().getNamespacesList());
-        exportBytes = Math.max(exportBytes, SpecPart.chargeExport(export.build()));
+        exportBytes =
+            Math.max(exportBytes, chargeForImporters(version.getSpec().getExport(), current));
       }
     }
     // A revert that continues a restart has a new revision, and can be reverted once more.

@@ -233,6 +233,10 @@ class RandomBudgetTest {
     spec.addAffinities(Affinity.newBuilder().setJobName(drawText()).setWeight(1));
     if (random.nextBoolean()) {
       spec.getExportBuilder().setPortName("http").addRoutes(drawText()).addNamespaces(drawText());
+      spec.getExportBuilder().addClaimedRoutes(name + "/" + drawText());
+      for (int index = random.nextInt(3); index > 0; index--) {
+        spec.getExportBuilder().addNamespaces("proxy" + index);
+      }
     }
     switch (name) {
       case "job0" -> spec.setType(JobType.SYSTEM).setCount(0);

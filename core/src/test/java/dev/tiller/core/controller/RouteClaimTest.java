@@ -17,6 +17,7 @@ import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.RouteClaims;
+import dev.tiller.core.state.StateBudget;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,27 @@ class RouteClaimTest {
 
     assertThat(results).filteredOn(result -> result.get().getCode() == Code.APPLIED).hasSize(20);
     assertThat(fixture.getState().getExportedJobs("ops")).hasSize(21);
+  }
+
+  /** N2020. */
+  @Test
+  void routesOfTheStableVersionAreChargedForTheImportersOfTheCurrentOne() {
+    Export large = createLargeExport("unused", "a").getExport();
+    job.spec.getUpdateBuilder().setAutoRevert(false);
+    job.spec.setExport(large);
+    job.runRelease("v2");
+    long exportedBytes = StateBudget.getChargeBytes(fixture.getState());
+    fixture.stopJob(RolloutFixture.NAME, true);
+    job.fleet.reportUntilSettled();
+    job.spec.setExport(large.toBuilder().clearNamespaces().addNamespaces("ops"));
+    job.runRelease("v3");
+
+    job.spec.setExport(large.toBuilder().clearClaimedRoutes());
+    job.submitRelease("v4");
+
+    assertThat(fixture.decideCommand(createClaim("team/web", "proxy7", "big.com/a/0/")).getCode())
+        .isEqualTo(Code.CONFLICT);
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isGreaterThan(exportedBytes);
   }
 
   @Test
