@@ -78,6 +78,7 @@ final class InputSubscriptions {
     int[] sourceHashes = {};
     int byteCount;
     boolean awaitsKey;
+    boolean isComplete;
     @Nullable HashCode restartDigest;
     // The job's version when restartDigest last changed.
     long changeVersion;
@@ -239,6 +240,12 @@ final class InputSubscriptions {
     return group == null ? 0 : group.changeVersion;
   }
 
+  /** Returns whether the latest rendering of the inputs of {@code task} here had no error. */
+  boolean hasCompleteInputs(String jobName, Task task) {
+    Group group = groups.get(getRevision(jobName, task));
+    return group != null && group.isComplete;
+  }
+
   void removeConnection(InputConnection connection) {
     closedConnections.add(connection);
     smallQueue.removeConnection(connection);
@@ -366,6 +373,7 @@ final class InputSubscriptions {
         }
         group.byteCount = rendering.inputs().getSerializedSize();
         group.awaitsKey = rendering.awaitsKey();
+        group.isComplete = rendering.inputs().getError().isEmpty();
         JobState job = state.findJob(group.revision.jobName());
         if (job != null && !rendering.restartDigest().equals(group.restartDigest)) {
           // A first rendering has seen no change, but secrets tell the time of theirs.

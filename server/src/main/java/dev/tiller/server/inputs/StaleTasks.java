@@ -93,11 +93,15 @@ final class StaleTasks {
     }
   }
 
-  /** A rollout that has not succeeded is left alone, so that no restart hides its failure. */
+  /**
+   * A rollout that has not succeeded is left alone, so that no restart hides its failure. So is a
+   * task whose inputs have an error, because its successor could not start.
+   */
   static boolean needsRestart(JobState job, Task newestTask, InputSubscriptions subscriptions) {
     return !Slots.isStopping(newestTask)
         && newestTask.getRevision() == job.getCurrentVersion().getRevision()
         && job.record().getRollout().getStatus() == Rollout.Status.SUCCEEDED
+        && subscriptions.hasCompleteInputs(job.name(), newestTask)
         && !hasRevertedRestart(job, subscriptions.getChangeVersion(job.name(), newestTask));
   }
 

@@ -283,6 +283,8 @@ class InputBoundsTest {
       assertThat(
               inputs.getFilesList().stream().mapToInt(file -> file.getContentBytes().size()).sum())
           .isLessThanOrEqualTo(1 << 20);
+      assertThat(inputs.getFilesCount()).isEqualTo(name.equals("files") ? 1 : 0);
+      assertThat(inputs.getSecretValuesCount()).isEqualTo(inputs.getFilesCount());
       assertThat(inputs.toBuilder().clearFiles().clearSecretValues().build().getSerializedSize())
           .isLessThan(200);
     }

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleTasksTest {
   private static final String FIELDS =
@@ -82,6 +84,30 @@ class StaleTasksTest {
     fixture.replaceServer();
     fixture.subscribeToJob("web");
     fixture.sendAllInputs();
+  }
+
+  /** N2022. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartWaitsWhileNoSuccessorCouldStart(boolean isOversized) {
+    fixture.putSecret("part", "small");
+    String other = isOversized ? "{{secrets.part}}".repeat(17) : "{{secrets.absent}}";
+    fixture.putJob(
+        "web",
+        "'files':[{'path':'a','template':'{{secrets.key}}'},{'path':'b','template':'%s'}]"
+            .formatted(other));
+    fixture.finishRollout("web");
+    staleTask = fixture.getTasks("web").getFirst();
+    fixture.putSecret("part", "x".repeat(64_000));
+    fixture.subscribeToJob("web");
+    assertThat(needsRestart()).as("before the first rendering").isFalse();
+    fixture.sendAllInputs();
+    assertThat(needsRestart()).isFalse();
+
+    fixture.putSecret(isOversized ? "part" : "absent", "small");
+    fixture.advanceBy(1_000);
+    fixture.sendAllInputs();
+    assertThat(needsRestart()).isTrue();
   }
 
   @Test
