@@ -171,6 +171,35 @@ class RealProcessTest {
         .containsOnly("completed");
   }
 
+  /** N2023. */
+  @Test
+  void restartOfFailedChildrenBySelectorBeginsWithTheChildrenOfTheirDependencies()
+      throws Exception {
+    cli.runSuccessfully("secret", "put", "child-status", "1");
+    var templates = new StringBuilder();
+    for (int index = 0; index < 5; index++) {
+      templates.append(
+          """
+          ---
+          {name: step-%d, type: batch, labels: {steps: s}, restart: {attempts: 1}, depends_on: [%s],
+           parameters: {optional: [UNUSED]}, command: [sh, -c, 'exit $STATUS'], secrets: {STATUS: child-status}}
+          """
+              .formatted(index, index == 4 ? "" : "step-" + (index + 1)));
+    }
+    cli.runSuccessfully("job", "run", cli.writeFile("steps.yaml", templates.toString()));
+    for (int index = 4; index >= 0; index--) {
+      assertThat(cli.runCommand("job", "dispatch", "--wait", "step-" + index).exitCode()).isOne();
+    }
+    cli.runSuccessfully("secret", "put", "child-status", "0");
+
+    cli.runSuccessfully("job", "restart", "--failed", "--wait", "--selector=steps=s");
+
+    assertThat(
+            cli.readJson("job", "list", "--selector=steps=s", "--status=completed")
+                .findValuesAsString("status"))
+        .hasSize(5);
+  }
+
   @Test
   void systemJobRunsOnEveryWorker() throws Exception {
     cli.runSuccessfully(

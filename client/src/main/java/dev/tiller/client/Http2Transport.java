@@ -15,6 +15,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
@@ -208,9 +209,13 @@ final class Http2Transport implements Transport {
     return headers;
   }
 
-  /** A header has one byte for each character, so Netty would send "?" for all above U+00FF. */
+  /**
+   * A header has one byte for each character, so Netty would send "?" for all above U+00FF. A
+   * server closes the connection for a control character or a leading space.
+   */
   private static String encodeKey(String key) {
     return key.chars().allMatch(character -> character <= 0xff)
+            && HttpHeaderValidationUtil.validateValidHeaderValue(key) < 0
         ? key
         : UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString();
   }

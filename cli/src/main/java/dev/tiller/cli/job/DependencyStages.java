@@ -4,11 +4,14 @@ import dev.tiller.cli.job.SelectorOption.Target;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.client.Api;
 import dev.tiller.client.TillerException;
+import dev.tiller.core.model.JobSpecs;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Orders stored jobs, so that none is run again while its dependency still has its old result. */
 final class DependencyStages {
@@ -31,12 +34,20 @@ final class DependencyStages {
     }
     List<List<Target>> stages = new ArrayList<>();
     while (!remaining.isEmpty()) {
+      Set<Target> awaited = new HashSet<>(remaining.keySet());
+      for (Target target : remaining.keySet()) {
+        // A dependency on a template means one of its children.
+        String templateName = JobSpecs.findTemplateName(target.name());
+        if (templateName != null) {
+          awaited.add(new Target(target.namespace(), templateName));
+        }
+      }
       List<Target> ready =
           remaining.entrySet().stream()
               .filter(job ->
                   job.getValue().stream()
-                      .noneMatch(name ->
-                          remaining.containsKey(new Target(job.getKey().namespace(), name))))
+                      .noneMatch(
+                          name -> awaited.contains(new Target(job.getKey().namespace(), name))))
               .map(Map.Entry::getKey)
               .toList();
       // Reads beside other clients' changes can show a cycle, which no state has.

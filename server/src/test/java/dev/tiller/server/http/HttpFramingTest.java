@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
@@ -150,6 +151,18 @@ class HttpFramingTest {
         .isEqualTo(ChangeOutcome.CREATED);
     assertThat(cluster.execute(request.withIdempotencyKey("大阪").withPredecessor("東京")).outcome())
         .isEqualTo(ChangeOutcome.UNCHANGED);
+  }
+
+  /** N2025. */
+  @Test
+  void keyThatAHeaderCannotCarryIsSentAsItsHash() {
+    var request = Api.putJob(ApiFixture.defineJob("spaces").count(0).build());
+    cluster.execute(request.withIdempotencyKey("key"));
+
+    for (String key : List.of(" key", "key\r", "k\ney")) {
+      assertThat(cluster.execute(request.withIdempotencyKey(key)).outcome())
+          .isEqualTo(ChangeOutcome.UNCHANGED);
+    }
   }
 
   private static String downloadBackup() throws IOException {
