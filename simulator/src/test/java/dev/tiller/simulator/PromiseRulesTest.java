@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.decision.TermReleases;
 import dev.tiller.core.leases.ClearedAttestations;
 import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.leases.PromiseTermChanges;
@@ -90,7 +91,7 @@ class PromiseRulesTest {
     var _ = proposed.sealDraft();
     PromiseTermChanges.recordTerms(proposed, createVoters(3, 4, 5), MAX_LEASE_MILLIS, () -> true);
 
-    PromiseTermChanges.releaseWorkers(
+    TermReleases.releaseWorkers(
         proposed,
         List.of(
             WorkerSession.newBuilder().setWorkerId(15).setTermsSequence(changeSequence).build()));
@@ -101,7 +102,7 @@ class PromiseRulesTest {
     assertThat(Promises.isCleared(terms, ATTESTATIONS, createRound(3, 4))).isTrue();
     assertThat(Promises.isCleared(terms, ATTESTATIONS, createRound(4, 5))).isFalse();
 
-    PromiseTermChanges.revokeRelease(proposed, 15);
+    TermReleases.revokeRelease(proposed, 15);
 
     assertThat(Promises.getTermsSequence(getInfo(), 15)).isZero();
   }

@@ -1,5 +1,7 @@
 package dev.tiller.core.leases;
 
+import static dev.tiller.core.decision.TaskIdFloors.MIN_EPOCH_STEP;
+
 import com.google.common.primitives.Ints;
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
@@ -23,13 +25,9 @@ import java.util.List;
  * which begins with a hold: tasks that only the lost entries knew may run until their leases end.
  */
 public final class Epochs {
-  private static final long MIN_EPOCH_STEP = 1L << 32;
 
   /** In microseconds, less than a recovery takes, so that epochs do not get ahead of the clock. */
   private static final long MIN_TIMED_EPOCH_STEP = 1L << 21;
-
-  /** A higher id is damaged. This one is the wall time of the year 2112, and exact in a double. */
-  private static final long MAX_ID_BASE = 1L << 52;
 
   private Epochs() {}
 
@@ -112,36 +110,6 @@ public final class Epochs {
       PromiseTermChanges.addLostTerms(info, maxLeaseMillis);
     }
     return info;
-  }
-
-  /**
-   * Returns whether a lost history, whose task ids began at {@code formerIdBase}, has used ids that
-   * are not below this epoch's. That happens if the wall clock was ahead when it began.
-   */
-  public static boolean mustRaiseTaskIds(ClusterState state, String workerName, long formerIdBase) {
-    ClusterInfo info = state.getClusterInfo();
-    if (info.getEpochSequence() == 0
-        || formerIdBase < Math.max(info.getEpochSequence(), info.getTaskIdFloor())
-        || formerIdBase >= MAX_ID_BASE
-        || !FeatureLevels.hasLevel5(state)) {
-      return false;
-    }
-    // After a rotation of the CA, the history that a member has left is this one.
-    WorkerState worker = state.findWorker(workerName);
-    return info.getHoldMs() > 0 || worker == null || worker.incarnation() == 0;
-  }
-
-  /** Skips the task ids of such a history, which also lets its volumes return to their slots. */
-  public static void raiseTaskIds(ProposedState proposed, String workerName, long formerIdBase) {
-    ClusterState state = proposed.getState();
-    if (mustRaiseTaskIds(state, workerName, formerIdBase)) {
-      long floor = Math.max(formerIdBase + MIN_EPOCH_STEP, state.getLastTaskId());
-      commitInfo(
-          proposed,
-          ForgottenVolumes.addIds(
-                  state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, floor)
-              .setTaskIdFloor(floor));
-    }
   }
 
   /** Records the voters once in each epoch. Call it after the members have been recorded. */

@@ -120,6 +120,10 @@ public final class ClusterState {
     return digest;
   }
 
+  public DigestOffset getDigestOffset() {
+    return digestOffset;
+  }
+
   public long getLastTaskId() {
     return lastTaskId;
   }

@@ -6,7 +6,7 @@ import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
 import com.google.common.collect.Iterables;
 import dev.tiller.core.controller.commands.EarlierTaskReports;
-import dev.tiller.core.leases.Epochs;
+import dev.tiller.core.decision.TaskIdFloors;
 import dev.tiller.core.model.EarlierTask;
 import dev.tiller.core.model.LostConnection;
 import dev.tiller.core.model.ProbeResult;
@@ -259,7 +259,7 @@ final class BatchSender {
     } else if (renewal != null
         && worker != null
         && session.isRegistered(worker)
-        && !Epochs.mustRaiseTaskIds(
+        && !TaskIdFloors.mustRaiseTaskIds(
             state, session.connection.getWorkerName(), session.registration.getFormerIdBase())) {
       renewals.add(renewal);
       batch.addRenewals(

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
-import dev.tiller.core.leases.Epochs;
+import dev.tiller.core.decision.TaskIdFloors;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slot;
@@ -177,7 +177,7 @@ public final class VolumeSync {
   private boolean mayReturnToSlot(
       ClusterState state, SlotVolumes slotVolumes, VolumeManifest manifest) {
     return (slotVolumes.mayRecover(manifest)
-            || Epochs.mustRaiseTaskIds(state, workerName, formerIdBase))
+            || TaskIdFloors.mustRaiseTaskIds(state, workerName, formerIdBase))
         && slotVolumes.isSlotWithoutVolume(manifest);
   }
 

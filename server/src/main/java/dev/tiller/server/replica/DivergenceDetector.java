@@ -35,7 +35,7 @@ public final class DivergenceDetector {
 
   /** Servers of 0.4.0 compare the digest of the log, with their error. */
   private static long getComparedDigest(ClusterState state) {
-    return state.getDigest() + state.digestOffset.audit();
+    return state.getDigest() + state.getDigestOffset().audit();
   }
 
   private static long computeFingerprint(ChainHead head, long digest) {

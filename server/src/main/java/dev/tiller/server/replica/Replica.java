@@ -186,7 +186,9 @@ public final class Replica {
   public void captureSnapshot(long logIndex, CompletableFuture<SnapshotContent> future) {
     if (isReloading()) {
       future.completeExceptionally(new IOException("the state is being reloaded from a peer"));
-    } else if (chain.hasOpenBranch() || publisher.isSuspended() || !applied.digestOffset.isZero()) {
+    } else if (chain.hasOpenBranch()
+        || publisher.isSuspended()
+        || !applied.getDigestOffset().isZero()) {
       // The snapshot would replace entries that a replay needs to reach the same state.
       future.completeExceptionally(
           new IOException("the state at index=%d disagrees with the log".formatted(appliedIndex)));
@@ -328,7 +330,7 @@ public final class Replica {
       return;
     }
     repairGate.closeGate(firstIndex, null);
-    if (!stateAfter.digestOffset.isZero()) {
+    if (!stateAfter.getDigestOffset().isZero()) {
       incidents.addRepair(
           firstIndex,
           Incident.Kind.PRIMARY_REPAIRED,

@@ -2,8 +2,8 @@ package dev.tiller.core.controller.commands;
 
 import dev.tiller.core.decision.ProposedState;
 import dev.tiller.core.decision.Results;
-import dev.tiller.core.leases.Epochs;
-import dev.tiller.core.leases.PromiseTermChanges;
+import dev.tiller.core.decision.TaskIdFloors;
+import dev.tiller.core.decision.TermReleases;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.CordonWorker;
@@ -90,7 +90,7 @@ public final class WorkerCommands {
     }
     if (renewals.getRenewedWorkerIdsCount() > 0) {
       proposed.commitTransaction(renewals.build());
-      PromiseTermChanges.releaseWorkers(proposed, renewedSessions);
+      TermReleases.releaseWorkers(proposed, renewedSessions);
     }
     taskReports.recordReports(batch.getReportsList());
     for (ProbeResult result : batch.getProbeResultsList()) {
@@ -140,7 +140,8 @@ public final class WorkerCommands {
     if (old == null ? registration.getNameKnown() : old.isRevoked()) {
       return;
     }
-    Epochs.raiseTaskIds(proposed, registration.getInfo().getName(), registration.getFormerIdBase());
+    TaskIdFloors.raiseTaskIds(
+        proposed, registration.getInfo().getName(), registration.getFormerIdBase());
     long incarnation = registration.getIncarnation();
     Worker.Builder worker = old == null ? createWorker() : old.worker().toBuilder();
     if (old != null && worker.getIncarnation() != incarnation) {
@@ -165,7 +166,7 @@ public final class WorkerCommands {
     if (old == null && StateBudget.findRefusal(savepoint.state(), proposed.getState()) != null) {
       proposed.rollBack(savepoint);
     } else if (old == null || old.incarnation() != incarnation) {
-      PromiseTermChanges.revokeRelease(proposed, worker.getId());
+      TermReleases.revokeRelease(proposed, worker.getId());
       requestIdsByWorker.put(worker.getId(), registration.getRequestId());
     } else {
       requestIdsByWorker.mergeLong(worker.getId(), registration.getRequestId(), Math::max);
