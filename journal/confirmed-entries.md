@@ -93,6 +93,8 @@ The first version had one branch, and passed every directed test. Random seeds w
 
 With these corrected, 1,700 such seeds pass.
 
+The runs above never made an upgraded server the leader of an old majority with a wrong digest, which [forked the log](bug-N2030-N2031-upgraded-leader-forks-the-log.md).
+
 The state is not all that remembers a lost history. After 0.3.0 had gone back and stored a snapshot, the upgraded cluster timed out every write for about 70 s:
 each server's stored timeline still had the lost sequences, so new commands seemed late, and new renewals would have seemed old (N1900).
 A server now clears a timeline that is ahead of its state once a read barrier has passed (`ApplyTimelineTest`).

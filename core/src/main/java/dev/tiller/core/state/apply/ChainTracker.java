@@ -102,9 +102,11 @@ public final class ChainTracker {
         && unconfirmedRuns.element().entries().getLast().getSequence() <= confirmedSequence) {
       unconfirmedRuns.remove();
     }
-    // Such an entry is in no batch with others.
+    // An ambiguous rewrite is in no batch with others. The end of the audit offset begins a batch,
+    // and is rejected by the servers whose digest has that error.
     boolean isAmbiguous =
-        entries.size() == 1 && LegacyAuditDigests.isAmbiguous(before.auditLog, last);
+        (entries.size() == 1 && LegacyAuditDigests.isAmbiguous(before.auditLog, last))
+            || before.digestOffset.audit() != after.digestOffset.audit();
     if (isAmbiguous) {
       addBranchPoint(before);
     }
@@ -142,8 +144,8 @@ public final class ChainTracker {
     }
     var branch = new Branch(index, entry, startState);
     addBranch(branch);
-    // A leader of 0.3.0 has continued from a state before an entry that it has rejected.
-    return lacksConfirmations(entry) && dropsConfirmed(state, branch)
+    // A leader of 0.3.0 has continued from another state, and its entries will confirm nothing.
+    return lacksConfirmations(entry) && !branch.start.equals(state.head)
         ? switchToBranch(state, branch)
         : null;
   }

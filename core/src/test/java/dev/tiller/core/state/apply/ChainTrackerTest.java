@@ -113,6 +113,62 @@ class ChainTrackerTest {
     assertThat(outcome.state().digestOffset.isZero()).isTrue();
   }
 
+  @Test
+  void entryThatEndsTheAuditOffsetNeedsAMajority() {
+    ClusterState snapshot = createSnapshot(4);
+    new LegacyLeader(snapshot, 1, 2).rewriteChunks(40, 41);
+    ClusterState state = replayLog(snapshot);
+    var successor = new LegacyLeader(state, 2, 3);
+    List.of("ends the offset", "ordinary").forEach(successor::putToken);
+
+    List<Boolean> needsMajority = new ArrayList<>();
+    for (Entry entry : List.of(log.get(1), log.get(2))) {
+      ClusterState next = EntryApplier.applyEntry(state, entry).state();
+      needsMajority.add(chain.recordApplied(state, List.of(entry), next));
+      state = next;
+    }
+
+    assertThat(needsMajority).containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void earlierVersionKeepsItsWritesAfterRejectingTheEndOfTheOffset(int featureLevel) {
+    ClusterState snapshot = createSnapshot(featureLevel);
+    var leader = new LegacyLeader(snapshot, 1, 2);
+    leader.rewriteChunks(40, 41);
+    ClusterState sharedState = leader.proposed.getState();
+    log.add(
+        new ProposedState(sharedState, 2, 3)
+            .sealEntry().toBuilder().setConfirmedSequence(sharedState.getSequence()).build());
+    var successor = new LegacyLeader(sharedState, 1, 4);
+    successor.digestError = leader.digestError;
+    List.of("kept-1", "kept-2", "kept-3", "kept-4").forEach(successor::putToken);
+
+    ClusterState state = replayLog(snapshot);
+
+    assertThat(state.getStoredTokens()).hasSize(4);
+    assertThat(chain.needsEpoch()).isFalse();
+  }
+
+  @Test
+  void leaderWithoutConfirmationsReturnsToTheChainThatARewoundLeaderHasLeft() {
+    ClusterState snapshot = createSnapshot(3);
+    var leader = new LegacyLeader(snapshot, 1, 2);
+    leader.rewriteChunks(40);
+    ClusterState beforeOmission = leader.proposed.getState();
+    leader.rewriteChunks(41);
+    List.of("kept-1", "kept-2").forEach(leader::putToken);
+    new LegacyLeader(beforeOmission, 2, 3).putToken("rejected by the others");
+    var successor = new LegacyLeader(leader.proposed.getState(), 1, 4);
+    successor.digestError = leader.digestError;
+    successor.putToken("kept-3");
+
+    assertThat(replayLog(snapshot).getStoredTokens())
+        .extracting(Token::getHash)
+        .containsExactlyInAnyOrder("kept-1", "kept-2", "kept-3");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 5})
   void digestThatNoEarlierVersionComputesIsRejected(int featureLevel) {
@@ -212,7 +268,7 @@ class ChainTrackerTest {
     var applier = new ParallelApplier(ListMapper.SEQUENTIAL, 0);
     ClusterState state = snapshot;
     for (int index = 0; index < log.size(); ) {
-      List<Entry> remaining = log.subList(index, log.size());
+      List<Entry> remaining = List.copyOf(log.subList(index, log.size()));
       ParallelApplier.Batch batch =
           applier
               .applyEntries(state, remaining.stream().map(PartitionedEntry::new).toList())
