@@ -314,6 +314,10 @@ public final class Controller {
           SecretCommands.reencryptSecrets(proposed, command.getReencryptSecrets());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(proposed, command.getRevokeToken());
       case RECORD_INCIDENT -> {
+        if (UnknownWorkers.isRedundant(
+            proposed.getState(), command.getRecordIncident(), proposed.getWallMillis())) {
+          yield Results.UNCHANGED;
+        }
         proposed.recordIncident(command.getRecordIncident());
         yield Results.APPLIED;
       }

@@ -32,7 +32,7 @@ public final class UnknownWorkers {
   private static final String OFF_DETAIL =
       "an operator has declared the unknown worker's machine off";
   private static final Pattern DETAIL_PATTERN =
-      Pattern.compile("(.*); keyHash=([0-9a-f]*) incarnation=([0-9a-f]{1,16})");
+      Pattern.compile(".*; keyHash=([0-9a-f]*) incarnation=([0-9a-f]{1,16})");
 
   private record Report(String workerName, String keyHash, long incarnation) {
     Incident createIncident(String description) {
@@ -68,12 +68,38 @@ public final class UnknownWorkers {
       return null;
     }
     var report = new Report(workerName, formatKeyHash(keyHash), incarnation);
+    Incident incident = report.createIncident(UNKNOWN_DETAIL);
+    return isRedundant(state, incident, wallMillis) ? null : incident;
+  }
+
+  /**
+   * Returns whether {@code incident} reports a worker that is listed, has rejoined or exceeds the
+   * limit. The leader checks it too, because a server's state lacks the reports in flight.
+   */
+  public static boolean isRedundant(ClusterState state, Incident incident, long wallMillis) {
+    Report report = parseReport(incident);
+    if (report == null) {
+      return false;
+    }
     SequencedSet<Report> reports = listReports(state, wallMillis);
     return hasRejoined(state, report)
-            || reports.contains(report)
-            || reports.size() >= MAX_REPORTED_COUNT
-        ? null
-        : report.createIncident(UNKNOWN_DETAIL);
+        || reports.contains(report)
+        || reports.size() >= MAX_REPORTED_COUNT;
+  }
+
+  /** Returns null if {@code incident} is not about an unknown worker. */
+  private static @Nullable Report parseReport(Incident incident) {
+    if (incident.getKind() != Incident.Kind.HISTORY_FORKED
+        || !incident.getSubject().startsWith(SUBJECT_PREFIX)) {
+      return null;
+    }
+    Matcher detail = DETAIL_PATTERN.matcher(incident.getDetail());
+    return detail.matches()
+        ? new Report(
+            incident.getSubject().substring(SUBJECT_PREFIX.length()),
+            detail.group(1),
+            Long.parseUnsignedLong(detail.group(2), 16))
+        : null;
   }
 
   /** Declares one machine off. Returns false if {@code workerName} is not an unknown worker. */
@@ -97,21 +123,12 @@ public final class UnknownWorkers {
     int holdMillis = state.getClusterInfo().getHoldMs();
     SequencedSet<Report> reports = new LinkedHashSet<>();
     for (Incident incident : holdMillis == 0 ? List.<Incident>of() : state.getIncidents()) {
-      if (incident.getKind() != Incident.Kind.HISTORY_FORKED
-          || !incident.getSubject().startsWith(SUBJECT_PREFIX)
-          || incident.getRecordedAtMs() <= wallMillis - holdMillis) {
+      Report report =
+          incident.getRecordedAtMs() > wallMillis - holdMillis ? parseReport(incident) : null;
+      if (report == null) {
         continue;
       }
-      Matcher detail = DETAIL_PATTERN.matcher(incident.getDetail());
-      if (!detail.matches()) {
-        continue;
-      }
-      var report =
-          new Report(
-              incident.getSubject().substring(SUBJECT_PREFIX.length()),
-              detail.group(2),
-              Long.parseUnsignedLong(detail.group(3), 16));
-      if (detail.group(1).equals(OFF_DETAIL)) {
+      if (incident.getDetail().startsWith(OFF_DETAIL)) {
         reports.removeIf(report::isSameMachine);
       } else if (!hasRejoined(state, report)) {
         reports.add(report);

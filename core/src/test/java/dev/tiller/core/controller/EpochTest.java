@@ -11,6 +11,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.HistoryPosition;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.ReleaseHold;
@@ -310,6 +311,24 @@ class EpochTest {
     restored.decideCommand(removal);
 
     assertThat(releaseHold(restored).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N2032. Each server checks an announcement against a state without those in flight. */
+  @Test
+  void concurrentAnnouncementsAreRecordedOnceAndWithinTheLimit() {
+    ControllerFixture restored = restoreBackup();
+    ClusterState localState = restored.getState();
+    for (int number = 0; number < 200; number++) {
+      restored.decideCommand(
+          Command.newBuilder()
+              .setRecordIncident(
+                  UnknownWorkers.createIncident(localState, "w" + number / 2, KEY_HASH, 0, 0)));
+    }
+
+    assertThat(restored.getState().getIncidents())
+        .extracting(Incident::getSubject)
+        .doesNotHaveDuplicates()
+        .hasSize(64);
   }
 
   /** N325. */
