@@ -6,6 +6,8 @@ import static dev.tiller.core.controller.ReleaseFixture.createServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.controller.releases.Releases;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
@@ -178,6 +180,75 @@ class ReleaseProgressTest {
 
     releases.stalledSlots = _ -> false;
     assertThat(releases.runUntilSettled()).isEqualTo(Status.SUCCEEDED);
+  }
+
+  /** N2012. */
+  @Test
+  void rolloutThatLowersTheCountIsDoneOnceItsSurplusTasksHaveExited() {
+    releases.runApply(List.of(createService("web", "v1").setCount(4)));
+    releases.stalledSlots = slot -> slot.getIndex() == 3;
+    releases.startApply(List.of(createService("web", "v2")));
+    IntStream.range(0, 12).forEach(_ -> releases.runRound());
+    assertThat(fixture.getJob("web").record().getStableVersion()).isEqualTo(2);
+    assertThat(releases.getRelease().getStatus()).isEqualTo(Status.RUNNING);
+
+    releases.stalledSlots = _ -> false;
+    assertThat(releases.runUntilSettled()).isEqualTo(Status.SUCCEEDED);
+  }
+
+  /** N2010: such a task ends only with its lease, which may last for days. */
+  @Test
+  void scalingDoesNotWaitForASurplusTaskOnAWorkerThatIsDown() {
+    JobSpec.Builder spec = createService("web", "v1").setCount(4);
+    spec.getTaskBuilder().setLeaseMs(3_600_000);
+    releases.runApply(List.of(spec));
+    Attestation.Builder silence =
+        Attestation.newBuilder().setSequence(fixture.getState().getSequence()).setElapsedMs(60_000);
+    fixture.attestations =
+        IntStream.rangeClosed(1, 3).mapToObj(id -> silence.setServerId(id).build()).toList();
+    fixture.advanceBy(1_000);
+    fixture.advanceBy(1_000);
+    assertThat(releases.fleet.getWorker(releases.fleet.getTask("web", 3).getWorkerId()).status())
+        .isEqualTo(Worker.Status.DOWN);
+    releases.stalledSlots = _ -> true;
+
+    assertThat(releases.runApply(List.of(spec.setCount(2)))).isEqualTo(Status.SUCCEEDED);
+    assertThat(fixture.getJob("web").getSummary().stoppingCount()).isEqualTo(2);
+  }
+
+  /** N2011. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void scalingDoesNotWaitForAnOlderSlotThatIsGivenUp(int count) {
+    JobSpec.Builder spec = createService("web", "v1").setCount(3);
+    spec.getRestartBuilder().setMaxAttempts(1);
+    releases.runApply(List.of(spec));
+    releases.fleet.reportEnds(List.of(releases.fleet.getTask("web", 0)), StopReason.FAILED);
+
+    assertThat(releases.runApply(List.of(spec.setCount(count)))).isEqualTo(Status.SUCCEEDED);
+    assertThat(fixture.getJob("web").getSummary().runningCount()).isEqualTo(count - 1);
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+  }
+
+  /** N2013. */
+  @Test
+  void repeatOfAFailedRevertRetriesAJobThatHasReturnedToItsFormerOwner() {
+    String id = releases.uploadChanges("other", List.of(createService("web", "v1")));
+    releases.startRelease(
+        "other", ReleaseCheck.checkChanges(fixture.getState(), "other", id, false), 0);
+    IntStream.range(0, 8).forEach(_ -> releases.runRound());
+    long revision = fixture.getJob("web").getCurrentVersion().getRevision();
+    releases.takesOwnership = true;
+    releases.runApply(List.of(createService("web", "v2")));
+    releases.failingSlots = slot -> slot.getTask().getRevision() == revision;
+    assertThat(releases.runRevert()).isEqualTo(Status.HALTED);
+    assertThat(releases.getCommands()).containsEntry("web", "v2");
+
+    releases.failingSlots = _ -> false;
+    assertThat(releases.runRevert()).isEqualTo(Status.SUCCEEDED);
+    assertThat(releases.getCommands()).containsEntry("web", "v1");
+    assertThat(fixture.getState().getReleases().getOwnerName(fixture.getJob("web")))
+        .isEqualTo("other");
   }
 
   /** N1731. */

@@ -10,7 +10,10 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
-import org.jspecify.annotations.Nullable;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.state.WorkerState;
 
 /**
  * What a job's records say about the change that a release has submitted. This is the only
@@ -41,7 +44,8 @@ record ChangeProgress(Status status, String detail, boolean mayLackTasks, int un
         && old.getSpec().getCount() == submitted.getSpec().getCount();
   }
 
-  static ChangeProgress evaluateChange(ReleaseChange change, @Nullable JobState job) {
+  static ChangeProgress evaluateChange(ClusterState state, ReleaseChange change) {
+    JobState job = state.findJob(change.getJobName());
     if (Releases.isPrune(change)) {
       // A user may have run the job again.
       boolean isStopping =
@@ -56,10 +60,10 @@ record ChangeProgress(Status status, String detail, boolean mayLackTasks, int un
     } else if (!job.record().getQuarantineReason().isEmpty()) {
       return createFailure("it is quarantined: " + job.record().getQuarantineReason());
     }
-    return job.getSpec().getType() == JobType.BATCH ? SUCCEEDED : evaluateRollout(change, job);
+    return job.getSpec().getType() == JobType.BATCH ? SUCCEEDED : evaluateRollout(state, change, job);
   }
 
-  private static ChangeProgress evaluateRollout(ReleaseChange change, JobState job) {
+  private static ChangeProgress evaluateRollout(ClusterState state, ReleaseChange change, JobState job) {
     Rollout rollout = job.record().getRollout();
     if (rollout.getFailedVersion() >= change.getJobVersion()) {
       return createFailure("its rollout failed and is reverted: " + rollout.getDetail());
@@ -79,19 +83,73 @@ record ChangeProgress(Status status, String detail, boolean mayLackTasks, int un
     if (!isRolledOut) {
       return ROLLING;
     }
-    // Another count needs no rollout. Only a rollout has judged the slots that have failed.
-    boolean isScaling = rollout.getVersion() < change.getJobVersion();
     JobSummary slots = job.getSummary();
     int count = job.getSpec().getCount();
-    int startedCount =
-        slots.runningCount() + slots.completedCount() + (isScaling ? 0 : slots.failedCount());
+    int previousCount = findPreviousCount(change, job);
+    int startedCount = slots.runningCount() + slots.completedCount() + slots.failedCount();
+    // Another count needs no rollout, so none has judged the failures of the added slots.
+    if (rollout.getVersion() < change.getJobVersion() && slots.failedCount() > 0) {
+      startedCount -= countFailedSlots(job, previousCount, count);
+    }
     if (startedCount < count) {
       return new ChangeProgress(Status.ROLLING, "", true, count - startedCount);
     }
     // Surplus tasks hold the quota and the workers that the next changes may need.
-    boolean hasSurplus =
-        isScaling && job.getSpec().getType() == JobType.SERVICE && slots.getLiveSlotCount() > count;
-    return hasSurplus ? ROLLING : SUCCEEDED;
+    return previousCount > count && hasSurplusTask(state, job) ? ROLLING : SUCCEEDED;
+  }
+
+  /** Returns the count before {@code change}, or the present one if the change has kept it. */
+  private static int findPreviousCount(ReleaseChange change, JobState job) {
+    int count = job.getSpec().getCount();
+    long rolloutVersion = job.record().getRollout().getVersion();
+    long firstVersion = Math.min(change.getJobVersion() - 1, rolloutVersion);
+    return job.versions().reversed().stream()
+        .filter(version ->
+            version.getVersion() >= firstVersion && version.getVersion() < change.getJobVersion())
+        .mapToInt(version -> version.getSpec().getCount())
+        .filter(earlierCount -> earlierCount != count)
+        .findFirst()
+        .orElse(count);
+  }
+
+  private static int countFailedSlots(JobState job, int startIndex, int endIndex) {
+    int failedCount = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      Slot slot = job.slots().get(index);
+      if (slot != null && !slot.hasTask() && Slots.isFailure(slot.getLastEnd().getReason())) {
+        failedCount++;
+      }
+    }
+    return failedCount;
+  }
+
+  /**
+   * A task on a worker that is down ends only with its lease, which may last for days. So neither
+   * it nor the extra slot that substitutes for it is awaited.
+   */
+  private static boolean hasSurplusTask(ClusterState state, JobState job) {
+    int count = job.getSpec().getCount();
+    if (job.getSpec().getType() != JobType.SERVICE
+        || job.getSummary().getLiveSlotCount() <= count) {
+      return false;
+    }
+    int surplusCount = 0;
+    for (int index = job.slots().findLastKey(); index >= 0; index--) {
+      Slot slot = job.slots().get(index);
+      if (slot == null || !slot.hasTask()) {
+        continue;
+      }
+      WorkerState worker = state.findWorker(slot.getTask().getWorkerId());
+      if (worker == null || worker.status() == Worker.Status.DOWN) {
+        surplusCount -= index < count ? 1 : 0;
+      } else if (index >= count) {
+        if (Slots.isStopping(slot.getTask())) {
+          return true;
+        }
+        surplusCount++;
+      }
+    }
+    return surplusCount > 0;
   }
 
   /** A restart changes the revision, but not what the tasks run. */

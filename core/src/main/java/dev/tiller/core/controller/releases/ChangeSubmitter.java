@@ -109,7 +109,8 @@ final class ChangeSubmitter {
     String ownerName = before.getReleases().getOwnerName(job);
     if (!ownerName.isEmpty()
         && !ownerName.equals(release.getName())
-        && !input.getTakesOwnership()) {
+        && !input.getTakesOwnership()
+        && !isRetryForFormerOwner(before, change)) {
       return new Submission(
           release.getParameters().getRevert()
               ? Results.UNCHANGED
@@ -148,6 +149,16 @@ final class ChangeSubmitter {
             .setHasImageTag(input.getHasImageTag())
             .build());
     return new Submission(result, isDone);
+  }
+
+  /** An earlier revert has returned the job to its former owner, which has not changed it since. */
+  private static boolean isRetryForFormerOwner(ClusterState state, ReleaseChange change) {
+    ReleaseJob owned = state.getReleases().jobs().findRecord(change.getJobName());
+    return owned != null
+        && owned.getUnfinished()
+        && owned.getReleaseName().equals(change.getInput().getFormerOwner())
+        && owned.getJobVersion() == change.getJobVersion()
+        && change.getStatus() != ReleaseChange.Status.PENDING;
   }
 
   /** Returns {@code result}, or the refusal of the state budget. */

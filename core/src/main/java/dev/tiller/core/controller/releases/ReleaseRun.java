@@ -171,7 +171,7 @@ final class ReleaseRun implements ReleaseRoller.Procedure {
 
   private ChangeProgress evaluateChange(ReleaseChange change) {
     JobState job = proposed.getState().findJob(change.getJobName());
-    ChangeProgress progress = ChangeProgress.evaluateChange(change, job);
+    ChangeProgress progress = ChangeProgress.evaluateChange(proposed.getState(), change);
     if (job == null || progress.unstartedCount() == 0) {
       startProgressByJob.remove(change.getJobName());
       return progress;
