@@ -78,6 +78,24 @@ class RackMaintenanceTest {
     }
   }
 
+  /** N2018. */
+  @Test
+  void repeatWithAKeyChangesNoFurtherWorker() throws Exception {
+    try (var cluster =
+        new DevCluster(
+            directory,
+            "--servers=1",
+            "--workers=1",
+            "--base-port=" + FreePorts.findBasePort(300))) {
+      Cli cli = cluster.cli;
+      cli.runSuccessfully("worker", "uncordon", RACKS, "--idempotency-key=first");
+      cli.runSuccessfully("worker", "drain", RACKS);
+
+      cli.runSuccessfully("worker", "uncordon", RACKS, "--idempotency-key=first");
+      assertThat(listStates(cli)).containsExactly("drained true");
+    }
+  }
+
   private static List<String> listStates(Cli cli) throws Exception {
     return cli.readJson("worker", "list")
         .valueStream()

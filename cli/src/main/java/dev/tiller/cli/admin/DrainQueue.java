@@ -41,7 +41,7 @@ final class DrainQueue {
 
   /** Cordons all of {@code workers} first, so that no task moves to one that is drained later. */
   void drainWorkers(List<WorkerSummary> workers) throws InterruptedException {
-    WorkerSelection.changeWorkers(workers, worker -> !worker.cordoned(), Api::cordonWorker, client);
+    WorkerSelection.changeWorkers(workers, Api::cordonWorker, client);
     Set<String> names = workers.stream().map(WorkerSummary::name).collect(Collectors.toSet());
     ProgressReader.waitUntil(() ->
         advanceDrains(
@@ -78,7 +78,7 @@ final class DrainQueue {
     }
     List<WorkerSummary> next =
         waiting.subList(0, Math.clamp(maxParallel - draining.size(), 0, waiting.size()));
-    WorkerSelection.changeWorkers(next, _ -> true, name -> Api.drainWorker(name, deadline), client);
+    WorkerSelection.changeWorkers(next, name -> Api.drainWorker(name, deadline), client);
     next.forEach(worker -> startedNames.add(worker.name()));
     draining.stream()
         .limit(MAX_EXPLAINED_WORKER_COUNT)

@@ -14,7 +14,6 @@ import dev.tiller.cli.support.ShutdownHooks;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
-import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
@@ -130,13 +129,13 @@ public final class WorkerCommands implements Callable<Integer> {
     }
     selection.requireOneTarget(name);
     if (name == null && cancel) {
-      List<WorkerSummary> workers = selection.selectWorkers(null, client);
+      List<WorkerSummary> workers = selection.selectWorkers("drain --cancel", null, client);
       cancelDrains(workers, client);
       printOutcome(workers, WorkerCommands::describeCancellation, output);
     } else if (name == null) {
       // An invalid deadline must leave no worker cordoned.
       var _ = Units.parseDuration("--deadline", deadline, 0, 0, 30 * Units.DAY);
-      List<WorkerSummary> workers = selection.selectWorkers(null, client);
+      List<WorkerSummary> workers = selection.selectWorkers("drain", null, client);
       new DrainQueue(selection, client, deadline, maxParallel).drainWorkers(workers);
       printOutcome(workers, _ -> "drained", output);
     } else if (cancel) {
@@ -158,8 +157,8 @@ public final class WorkerCommands implements Callable<Integer> {
       @Mixin WorkerSelection selection,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    List<WorkerSummary> workers = selection.selectWorkers(name, client);
-    WorkerSelection.changeWorkers(workers, worker -> !worker.cordoned(), Api::cordonWorker, client);
+    List<WorkerSummary> workers = selection.selectWorkers("cordon", name, client);
+    WorkerSelection.changeWorkers(workers, Api::cordonWorker, client);
     printOutcome(workers, _ -> "cordoned", output);
   }
 
@@ -169,9 +168,9 @@ public final class WorkerCommands implements Callable<Integer> {
       @Mixin WorkerSelection selection,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    List<WorkerSummary> workers = selection.selectWorkers(name, client);
+    List<WorkerSummary> workers = selection.selectWorkers("uncordon", name, client);
     // In this order, a command that is draining them sees the cancellation at once.
-    WorkerSelection.changeWorkers(workers, WorkerSummary::cordoned, Api::uncordonWorker, client);
+    WorkerSelection.changeWorkers(workers, Api::uncordonWorker, client);
     cancelDrains(workers, client);
     printOutcome(workers, _ -> "eligible for tasks", output);
   }
@@ -212,7 +211,7 @@ public final class WorkerCommands implements Callable<Integer> {
 
   private static void cancelDrains(List<WorkerSummary> workers, ClientOptions client) {
     WorkerSelection.changeWorkers(
-        workers, worker -> worker.drain() != DrainState.NONE, Api::cancelDrain, client);
+        workers, Api::cancelDrain, client);
   }
 
   /** The JSON form is the list of the workers' names. */

@@ -9,7 +9,10 @@ import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.WorkerSummary;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeSet;
+import com.google.common.collect.Lists;
+import dev.tiller.cli.support.Selections;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,15 +34,26 @@ final class WorkerSelection {
     }
   }
 
-  /** Returns the worker {@code name}, or the selected ones, of which there is at least one. */
-  List<WorkerSummary> selectWorkers(@Nullable String name, ClientOptions client) {
+  /**
+   * Returns the worker {@code name}, or those that match now and also did at the first attempt of
+   * the command {@code action} with its idempotency key. There is at least one.
+   */
+  List<WorkerSummary> selectWorkers(String action, @Nullable String name, ClientOptions client) {
     requireOneTarget(name);
     List<WorkerSummary> workers =
-        name == null ? listWorkers(client) : List.of(client.execute(Api.getWorker(name)).summary());
+        name == null ? listRecordedWorkers(action, client) : List.of(client.execute(Api.getWorker(name)).summary());
     if (workers.isEmpty()) {
       throw new CommandException("--meta=%s matches no worker".formatted(findSelector()));
     }
     return workers;
+  }
+
+  private List<WorkerSummary> listRecordedWorkers(String action, ClientOptions client) {
+    List<WorkerSummary> workers = listWorkers(client);
+    var matchedNames = new TreeSet<>(Lists.transform(workers, WorkerSummary::name));
+    String selectionId = "worker %s\n%s".formatted(action, findSelector());
+    Set<String> names = Set.copyOf(Selections.recordSelection(selectionId, matchedNames, client));
+    return workers.stream().filter(worker -> names.contains(worker.name())).toList();
   }
 
   List<WorkerSummary> listWorkers(ClientOptions client) {
@@ -47,15 +61,15 @@ final class WorkerSelection {
   }
 
   /**
-   * Sends a request for each of {@code workers} that {@code needsChange}, and throws if any fails.
+   * Sends a request for each of {@code workers}, and throws if any fails. One that needs no change
+   * gets it too, so that a repeat with the same key cannot change it later.
    */
   static void changeWorkers(
       List<WorkerSummary> workers,
-      Predicate<WorkerSummary> needsChange,
       Function<String, ApiRequest<Acknowledgement>> createRequest,
       ClientOptions client) {
     List<ApiRequest<Acknowledgement>> requests =
-        workers.stream().filter(needsChange).map(WorkerSummary::name).map(createRequest).toList();
+        workers.stream().map(WorkerSummary::name).map(createRequest).toList();
     for (var result : client.executeAll(requests)) {
       TillerException failure = ClientOptions.getFailure(result);
       if (failure != null) {

@@ -3,11 +3,11 @@ package dev.tiller.cli.job;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.Output;
+import dev.tiller.cli.support.Selections;
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.core.model.Namespaces;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -57,8 +57,9 @@ final class SelectorOption {
             .filter(isEligible)
             .map(job -> Namespaces.qualifyName(job.namespace(), job.name()))
             .collect(Collectors.toCollection(TreeSet::new));
+    String namespace = Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
     List<Target> targets =
-        recordSelection(action, matchedNames, client).stream()
+        Selections.recordSelection(String.join("\n", action, namespace, value), matchedNames, client).stream()
             .map(name -> new Target(Namespaces.getNamespace(name), Namespaces.getLocalName(name)))
             .toList();
     if (targets.isEmpty()) {
@@ -66,26 +67,5 @@ final class SelectorOption {
     }
     Output.printProgress("Selected jobs: " + targets.size());
     return targets;
-  }
-
-  /**
-   * Each part continues after the last name that the servers have recorded, so the parts of several
-   * attempts neither overlap nor leave a gap. No job changes before the last part is recorded.
-   */
-  private List<String> recordSelection(
-      String action, NavigableSet<String> matchedNames, ClientOptions client) {
-    List<String> selectedNames = new ArrayList<>();
-    List<String> part;
-    do {
-      String lastName = selectedNames.isEmpty() ? "" : selectedNames.getLast();
-      List<String> proposedNames =
-          matchedNames.tailSet(lastName, false).stream().limit(Api.MAX_BATCH_SIZE).toList();
-      String namespace = Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
-      String key =
-          client.idempotency.deriveKey(String.join("\n", action, namespace, value, lastName));
-      part = client.execute(Api.recordSelection(proposedNames).withIdempotencyKey(key)).names();
-      selectedNames.addAll(part);
-    } while (part.size() == Api.MAX_BATCH_SIZE);
-    return selectedNames;
   }
 }
