@@ -210,8 +210,7 @@ public final class WorkerCommands implements Callable<Integer> {
   }
 
   private static void cancelDrains(List<WorkerSummary> workers, ClientOptions client) {
-    WorkerSelection.changeWorkers(
-        workers, Api::cancelDrain, client);
+    WorkerSelection.changeWorkers(workers, Api::cancelDrain, client);
   }
 
   /** The JSON form is the list of the workers' names. */

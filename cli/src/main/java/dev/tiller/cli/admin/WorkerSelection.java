@@ -1,18 +1,18 @@
 package dev.tiller.cli.admin;
 
+import com.google.common.collect.Lists;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
+import dev.tiller.cli.support.Selections;
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.WorkerSummary;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Set;
 import java.util.TreeSet;
-import com.google.common.collect.Lists;
-import dev.tiller.cli.support.Selections;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,7 +41,9 @@ final class WorkerSelection {
   List<WorkerSummary> selectWorkers(String action, @Nullable String name, ClientOptions client) {
     requireOneTarget(name);
     List<WorkerSummary> workers =
-        name == null ? listRecordedWorkers(action, client) : List.of(client.execute(Api.getWorker(name)).summary());
+        name == null
+            ? listRecordedWorkers(action, client)
+            : List.of(client.execute(Api.getWorker(name)).summary());
     if (workers.isEmpty()) {
       throw new CommandException("--meta=%s matches no worker".formatted(findSelector()));
     }

@@ -59,7 +59,9 @@ final class SelectorOption {
             .collect(Collectors.toCollection(TreeSet::new));
     String namespace = Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
     List<Target> targets =
-        Selections.recordSelection(String.join("\n", action, namespace, value), matchedNames, client).stream()
+        Selections.recordSelection(
+                String.join("\n", action, namespace, value), matchedNames, client)
+            .stream()
             .map(name -> new Target(Namespaces.getNamespace(name), Namespaces.getLocalName(name)))
             .toList();
     if (targets.isEmpty()) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * is special in a proxy's configuration.
  */
 public record Route(String host, String path) {
-  static final String ANY_HOST = "*";
+  public static final String ANY_HOST = "*";
   static final Route ANY = new Route(ANY_HOST, "/");
 
   private static final int MAX_HOST_LENGTH = 253;

@@ -101,7 +101,8 @@ public final class TraefikRule {
   }
 
   private boolean isClaimedHost(String host) {
-    String routeHost = host.startsWith("*") ? Route.ANY_HOST : host;
+    // A trailing dot would rank a wildcard above the shortest hosts that it matches.
+    String routeHost = host.startsWith("*") && !host.endsWith(".") ? Route.ANY_HOST : host;
     return getRoutes().stream().anyMatch(route -> route.host().equals(routeHost));
   }
 

@@ -32,6 +32,7 @@ public final class TraefikTags {
   public static final String SCHEME_OPTION = "loadbalancer.server.scheme";
   public static final List<String> MIDDLEWARE_OPTIONS = List.of("middlewares", "chain.middlewares");
 
+  private static final String DEFAULT_TLS_OPTIONS = "default";
   private static final String PREFIX = "traefik.";
   private static final Pattern ENABLE = Pattern.compile("(?i)traefik\\.enable *= *(true|false) *");
   private static final Pattern KEY =
@@ -148,17 +149,26 @@ public final class TraefikTags {
     return names;
   }
 
-  /** Returns the sorted names of the TLS options that the routers give each host. */
+  /**
+   * Returns the sorted TLS options that the routers give each host. A router without "tls" has the
+   * default ones on every entry point that enables TLS, so beside other options it is listed with
+   * its entry points.
+   */
   public Map<String, Set<String>> listTlsOptionsByHost() {
     Map<String, Set<String>> optionsByHost = new HashMap<>();
     routers.forEach((name, router) -> {
-      if (router.keySet().stream().anyMatch(option -> option.startsWith("tls"))) {
-        String options = router.getOrDefault("tls.options", "default").toString();
-        for (String host : getRule(name).listTlsHosts()) {
-          optionsByHost.computeIfAbsent(host, _ -> new TreeSet<>()).add(options);
-        }
+      String options =
+          router.keySet().stream().anyMatch(option -> option.startsWith("tls"))
+              ? router.getOrDefault("tls.options", DEFAULT_TLS_OPTIONS).toString()
+              : "entrypoints=" + router.getOrDefault("entrypoints", List.of());
+      for (String host : getRule(name).listTlsHosts()) {
+        optionsByHost.computeIfAbsent(host, _ -> new TreeSet<>()).add(options);
       }
     });
+    optionsByHost.replaceAll((_, options) ->
+        options.stream().anyMatch(TraefikTags::isOperatorReference)
+            ? options
+            : Set.of(DEFAULT_TLS_OPTIONS));
     return optionsByHost;
   }
 

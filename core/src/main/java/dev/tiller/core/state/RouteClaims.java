@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
+import dev.tiller.core.ingress.Route;
 import dev.tiller.core.ingress.TraefikTags;
 import dev.tiller.core.model.Export;
 import dev.tiller.core.model.JobSpec;
@@ -26,6 +27,12 @@ public record RouteClaims(PrefixMultiset keys) {
   static final RouteClaims EMPTY = new RouteClaims(PrefixMultiset.EMPTY);
 
   private static final String ALL_NAMESPACES = "";
+
+  /**
+   * Stands for every host whose first label has one character. Traefik takes the TLS options of the
+   * longest matching name, so it chooses at random between such a host and a wildcard.
+   */
+  private static final String SHORT_HOSTS = "?";
 
   private sealed interface Claim {
     String formatKey();
@@ -91,21 +98,42 @@ public record RouteClaims(PrefixMultiset keys) {
   }
 
   private @Nullable String findConflict(Claim claim, String namespace) {
-    int otherCount = countOtherOverlaps(claim.formatKey(), namespace);
     return switch (claim) {
       case RouteClaim(String importer, String route) ->
-          otherCount == 0
+          countOtherOverlaps(claim.formatKey(), namespace) == 0
               ? null
               : ("route=%s overlaps one that a job of another namespace exports to namespace=%s;"
                       + " use another host or path, or ask that namespace's operators who has it")
                   .formatted(route, importer);
-      case TlsClaim tls ->
-          otherCount == countOtherOverlaps(tls.formatHostKey(), namespace)
-              ? null
-              : ("host=%s has other tls.options in a job that another namespace exports to"
-                      + " namespace=%s, and Traefik would use neither; use the same options or"
-                      + " another host")
-                  .formatted(tls.host(), tls.importer());
+      case TlsClaim tls -> findTlsConflict(tls, namespace);
+    };
+  }
+
+  private @Nullable String findTlsConflict(TlsClaim claim, String namespace) {
+    List<String> rivalHosts =
+        switch (claim.host()) {
+          case Route.ANY_HOST -> List.of(Route.ANY_HOST, SHORT_HOSTS);
+          case SHORT_HOSTS -> List.of(Route.ANY_HOST);
+          default -> List.of(claim.host());
+        };
+    for (String host : rivalHosts) {
+      var equalClaim = new TlsClaim(claim.importer(), host, claim.optionsHash());
+      if (countOtherOverlaps(equalClaim.formatKey(), namespace)
+          != countOtherOverlaps(equalClaim.formatHostKey(), namespace)) {
+        return ("%s has other tls.options in a job that another namespace exports to namespace=%s,"
+                + " and Traefik may drop them; use another host, or the same options and, for"
+                + " routers without tls, the same entrypoints")
+            .formatted(describeHost(host), claim.importer());
+      }
+    }
+    return null;
+  }
+
+  private static String describeHost(String host) {
+    return switch (host) {
+      case Route.ANY_HOST -> "a wildcard host";
+      case SHORT_HOSTS -> "a host whose first label has one character, like that of a wildcard,";
+      default -> "host=" + host;
     };
   }
 
@@ -185,7 +213,12 @@ public record RouteClaims(PrefixMultiset keys) {
           .listTlsOptionsByHost()
           .forEach((host, options) -> {
             String hash = Hashing.sha256().hashString(options.toString(), UTF_8).toString();
-            importers.forEach(importer -> claims.add(new TlsClaim(importer, host, hash)));
+            for (String importer : importers) {
+              claims.add(new TlsClaim(importer, host, hash));
+              if (host.indexOf('.') == 1) {
+                claims.add(new TlsClaim(importer, SHORT_HOSTS, hash));
+              }
+            }
           });
     }
   }

@@ -6,7 +6,6 @@ import static dev.tiller.core.controller.ReleaseFixture.createServices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.controller.releases.Releases;
-import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
@@ -16,6 +15,7 @@ import dev.tiller.core.model.ReleaseCommand;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.releases.ReleaseCheck;
 import dev.tiller.core.state.ClusterState;
 import java.util.List;

@@ -5,6 +5,7 @@ import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.tiller.core.ingress.TraefikTags;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -21,11 +22,14 @@ import dev.tiller.core.state.StateBudget;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job of the default namespace exports a.com/api to "ops", and the namespace "team" competes. */
 class RouteClaimTest {
@@ -99,7 +103,9 @@ class RouteClaimTest {
     "other/web, tls=true, tls.options=mutual@file, CONFLICT",
     "other/web, tls=true, tls.options=default, APPLIED",
     "other/web, tls.options=mutual@file, tls.options=mutual@file, APPLIED",
-    "other/web, tls.options=mutual@file, tls=false, APPLIED",
+    "other/web, tls.options=mutual@file, tls=false, CONFLICT",
+    "other/web, tls.options=mutual@file, entrypoints=websecure, CONFLICT",
+    "other/web, tls=true, tls=false, APPLIED",
     "team/sibling, tls.options=mutual@file, tls=true, APPLIED"
   })
   void namespacesOnOneHostNameTheSameTlsOptions(
@@ -110,6 +116,68 @@ class RouteClaimTest {
 
     fixture.stopJob("team/web", true);
     assertThat(claimTlsRoute(jobName, "/b", secondOption)).isIn(Code.APPLIED, Code.UNCHANGED);
+  }
+
+  /** Each of {@code routerTags} follows "traefik.http.routers.". */
+  private Code putRouters(String jobName, String... routerTags) {
+    Command.Builder command = createClaim(jobName, "ops", "unused.com/" + jobName);
+    JobSpec.Builder spec = command.getPutJobBuilder().getSpecBuilder();
+    spec.addTags("traefik.enable=true");
+    Stream.of(routerTags).forEach(tag -> spec.addTags("traefik.http.routers." + tag));
+    return fixture.decideCommand(command).getCode();
+  }
+
+  /** N2015: a router without tls gets the options of its entry point. */
+  @ParameterizedTest
+  @CsvSource({"web, APPLIED", "websecure, CONFLICT"})
+  void routersWithoutTlsBesideOtherOptionsHaveTheSameEntryPoints(String entryPoint, Code expected) {
+    BiFunction<String, String, Code> putJob =
+        (jobName, plainEntryPoint) ->
+            putRouters(
+                jobName,
+                "secure.rule=Host(`tls.com`)",
+                "secure.tls.options=mutual@file",
+                "plain.rule=Host(`tls.com`)",
+                "plain.entrypoints=" + plainEntryPoint);
+    assertThat(putJob.apply("team/web", "web")).isEqualTo(Code.APPLIED);
+
+    assertThat(putJob.apply("other/web", entryPoint)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("N2017: the servers do not know the TLS options of Traefik's entry points")
+  void routerWithTlsIsRefusedBesideOneThatHasTheOptionsOfItsEntryPoint() {
+    assertThat(claimTlsRoute("team/web", "/a", "entrypoints=mutual")).isEqualTo(Code.APPLIED);
+
+    assertThat(claimTlsRoute("other/web", "/b", "tls=true")).isEqualTo(Code.CONFLICT);
+  }
+
+  /** N2014: Traefik takes the options of the longer name, and a random one of two equally long. */
+  @ParameterizedTest
+  @CsvSource({
+    "m.tls.com, *.tls.com, default, CONFLICT",
+    "*.tls.com, m.tls.com, default, CONFLICT",
+    "m.tls.com, *.tls.com, mutual@file, APPLIED",
+    "my.tls.com, *.tls.com, default, APPLIED",
+    "m.tls.com, n.tls.com, default, APPLIED"
+  })
+  void wildcardHasTheTlsOptionsOfAnEquallyLongHost(
+      String firstHost, String secondHost, String secondOptions, Code expected) {
+    String rule = "r.rule=Host(`%s`)";
+    assertThat(putRouters("team/web", rule.formatted(firstHost), "r.tls.options=mutual@file"))
+        .isEqualTo(Code.APPLIED);
+
+    assertThat(
+            putRouters("other/web", rule.formatted(secondHost), "r.tls.options=" + secondOptions))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void wildcardWithATrailingDotHasNoEffectOnTlsOptions() {
+    List<String> tags = List.of("traefik.http.routers.r.rule=Host(`*.tls.com.`)");
+
+    assertThat(new TraefikTags("web", tags, List.of()).getRule("r").formatWithClaimedHosts())
+        .startsWith("HostRegexp(");
   }
 
   private static JobSpec createLargeExport(String jobName, String pathPrefix) {

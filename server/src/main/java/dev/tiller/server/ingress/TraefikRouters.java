@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Gives each route of a job's routers its own router and priority. The ranks are, in descending
@@ -47,7 +48,8 @@ final class TraefikRouters {
             priority = priority == 0 ? rule.getDefaultPriority(route) : priority;
             priority = isStopped ? STOPPED_PRIORITY : priority;
             Map<String, Object> routeOptions = new TreeMap<>(options);
-            routeOptions.put("rule", restrictRule(rule, ruleText, route));
+            routeOptions.put(
+                "rule", restrictRule(rule, ruleText, route) + excludeLongerPaths(rule, route));
             routers.add(
                 new Router(
                     routeNumber == 1 ? name : name + ":" + routeNumber,
@@ -58,6 +60,18 @@ final class TraefikRouters {
           }
         });
     return routers;
+  }
+
+  /**
+   * Each router has the whole rule. So it must not match the paths of the rule's other routes that
+   * lie within its own and rank lower, or it would lend them its priority.
+   */
+  private static String excludeLongerPaths(TraefikRule rule, Route route) {
+    return rule.getRoutes().stream()
+        .filter(other -> other.host().equals(route.host()) && other.path().startsWith(route.path()))
+        .filter(other -> rule.getDefaultPriority(other) < rule.getDefaultPriority(route))
+        .map(other -> " && !PathPrefix(`%s`)".formatted(other.path()))
+        .collect(Collectors.joining());
   }
 
   private static String restrictRule(TraefikRule rule, String ruleText, Route route) {

@@ -66,6 +66,16 @@ class TraefikConfigurationTest {
         .doesNotContain(0);
   }
 
+  /** N2016: the router of the long alternative outranks other jobs' paths below /api. */
+  @Test
+  void routerLendsItsPriorityToNoOtherAlternative() {
+    String rule = "Host(`a.com`) && (PathPrefix(`/api`) || Header(`X-Requested-With`, `script`))";
+    JsonNode routers = writeJobs(createJob("web", Status.SERVING, rule)).at("/http/routers");
+
+    assertThat(routers.at("/web:r/rule").asString()).endsWith("&& PathPrefix(`/api`)");
+    assertThat(routers.at("/web:r:2/rule").asString()).endsWith("&& !PathPrefix(`/api`)");
+  }
+
   @Test
   void configurationWithoutJobsIsAnEmptyObject() {
     assertThat(writeJobs()).hasToString("{}");

@@ -6,13 +6,13 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.ReleaseChange;
 import dev.tiller.core.model.ReleaseChange.Status;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
-import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.WorkerState;
 
 /**
@@ -60,10 +60,13 @@ record ChangeProgress(Status status, String detail, boolean mayLackTasks, int un
     } else if (!job.record().getQuarantineReason().isEmpty()) {
       return createFailure("it is quarantined: " + job.record().getQuarantineReason());
     }
-    return job.getSpec().getType() == JobType.BATCH ? SUCCEEDED : evaluateRollout(state, change, job);
+    return job.getSpec().getType() == JobType.BATCH
+        ? SUCCEEDED
+        : evaluateRollout(state, change, job);
   }
 
-  private static ChangeProgress evaluateRollout(ClusterState state, ReleaseChange change, JobState job) {
+  private static ChangeProgress evaluateRollout(
+      ClusterState state, ReleaseChange change, JobState job) {
     Rollout rollout = job.record().getRollout();
     if (rollout.getFailedVersion() >= change.getJobVersion()) {
       return createFailure("its rollout failed and is reverted: " + rollout.getDetail());
