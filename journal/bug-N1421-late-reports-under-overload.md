@@ -36,7 +36,7 @@ Jobs without a budget do not wait: gangs, batch jobs, and updates with neither `
 | A timeout | It brings the bug back at the delay that it names |
 
 **Cost.** An update that follows a start within one report's delay waits for that report, and then replaces the tasks by `max_parallel` instead of all at once. It was not measured at full size.
-A volume check that hangs holds the update until `progress_deadline`.
+A start that hangs held the update without a bound, which was [N2060](bug-N2060-hanging-start-blocks-update.md).
 
 **Tests.** Five cases of `LateReportTest` failed before. `AvailabilityChecker` now reports such a stop in every seed. `StoredRolloutTest.emptySlotsStartWhicheverVersionGetsAWorkerFirst` relied on the stop of an unreported task, and now reports the tasks first.
 The run with 20,000 workers was not repeated.

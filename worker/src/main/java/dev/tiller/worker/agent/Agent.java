@@ -232,6 +232,7 @@ public final class Agent {
     driver.extendLeases(leaseStartNanos, renewals.getTerms(requestId));
     promises.recordGrant(leaseStartNanos, renewals.getTerms(requestId));
     tasks.queueReportsSentBefore(requestId);
+    tasks.reportSlowStarts(leaseStartNanos);
     if (shutdown != null && shutdown.isAnnounced()) {
       sendReports();
     }

@@ -38,6 +38,9 @@ final class TaskTable {
   /** An eighth of a gateway's window of launches. Below it, a waiting task costs no report. */
   private static final int MAX_UNREPORTED_LAUNCH_BYTES = 1 << 20;
 
+  /** A start that takes longer is reported, because an update or a drain waits for a report. */
+  private static final long SLOW_START_NANOS = SECONDS.toNanos(10);
+
   static final int MAX_REPORTS_PER_MESSAGE = 1000;
 
   /** So many ended batch tasks are remembered, in case a forced recovery loses their records. */
@@ -83,6 +86,9 @@ final class TaskTable {
 
     /** The last renewal before the report was sent. */
     long precedingRequestId;
+
+    /** Of the first renewal whose grant found the task starting, without a report. */
+    @Nullable Long startingSinceNanos;
 
     TrackedTask(long id) {
       this.id = id;
@@ -321,15 +327,45 @@ final class TaskTable {
       if (unreportedBytes > MAX_UNREPORTED_LAUNCH_BYTES
           && hasLivePredecessor(task)
           && inputs.tryReserveLaunch(task.launch)) {
-        recordReport(
-            TaskReport.newBuilder()
-                .setTaskId(task.id)
-                .setPreparing(true)
-                .setDetail("waiting for the exit of the slot's previous task")
-                .setReportNumber(Driver.WAITING_REPORT_NUMBER)
-                .build());
+        reportWait(task, "waiting for the exit of the slot's previous task");
       }
     }
+  }
+
+  /**
+   * Reports the tasks that hang in their volume's check or in the driver, as on an unresponsive
+   * file system. Call it at each grant, with the time at which its renewal was sent.
+   */
+  void reportSlowStarts(long sentNanos) {
+    for (int index = 0; index < tasks.size(); index++) {
+      TrackedTask task = tasks.get(index);
+      boolean isInDriver = task.phase == Phase.STARTED;
+      if (task.report != null
+          || task.listing != Listing.LAUNCH
+          || !(isInDriver || volumes.isCheckPending(task.id))) {
+        continue;
+      }
+      if (task.startingSinceNanos == null) {
+        task.startingSinceNanos = sentNanos;
+      } else if (sentNanos - task.startingSinceNanos >= SLOW_START_NANOS
+          && (isInDriver || inputs.tryReserveLaunch(task.launch))) {
+        reportWait(
+            task,
+            isInDriver
+                ? "waiting for the program to start"
+                : "waiting for the check of its volume");
+      }
+    }
+  }
+
+  private void reportWait(TrackedTask task, String detail) {
+    recordReport(
+        TaskReport.newBuilder()
+            .setTaskId(task.id)
+            .setPreparing(true)
+            .setDetail(detail)
+            .setReportNumber(Driver.WAITING_REPORT_NUMBER)
+            .build());
   }
 
   /** Makes no structural change to the table, since the driver calls it during iterations. */

@@ -65,6 +65,10 @@ final class VolumeTable {
     return resultsByTask.get(taskId);
   }
 
+  boolean isCheckPending(long taskId) {
+    return checkedTaskIds.contains(taskId) && !resultsByTask.containsKey(taskId);
+  }
+
   void removeTask(long taskId) {
     if (!checkedTaskIds.isEmpty()) {
       checkedTaskIds.remove(taskId);

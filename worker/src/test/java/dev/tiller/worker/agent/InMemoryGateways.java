@@ -50,6 +50,7 @@ final class InMemoryGateways implements GatewayConnector {
   long reportDelayNanos;
   long grantVersion;
   long grantDelayNanos;
+  VolumeStore volumeStore = VolumeStore.NONE;
 
   /** Handshakes share one queue, and an abandoned one costs as much as any other. */
   long handshakeCostNanos;
@@ -173,7 +174,7 @@ final class InMemoryGateways implements GatewayConnector {
             new SplittableRandom(name.hashCode()),
             this,
             driver,
-            VolumeStore.NONE,
+            volumeStore,
             LogReader.EMPTY,
             historyStores.computeIfAbsent(name, _ -> new HistoryStore.InMemory()));
     agent.start();
