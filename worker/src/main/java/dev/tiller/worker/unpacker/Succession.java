@@ -1,6 +1,7 @@
 package dev.tiller.worker.unpacker;
 
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,10 @@ import java.util.Set;
  */
 final class Succession {
   /** How the job's artifacts differ from those of the previous start, in any directory. */
-  record Change(Set<String> removedIds, Set<String> insertedIds) {
+  record Change(Set<String> previousIds, Set<String> removedIds, Set<String> insertedIds) {
     /** {@code previousIds} is empty if they are unknown. */
     static Change between(Set<String> previousIds, List<Artifact> artifacts) {
-      var change = new Change(new HashSet<>(previousIds), new HashSet<>());
+      var change = new Change(previousIds, new HashSet<>(previousIds), new HashSet<>());
       for (Artifact artifact : artifacts) {
         change.removedIds().remove(artifact.id());
         if (!previousIds.isEmpty() && !previousIds.contains(artifact.id())) {
@@ -24,6 +25,16 @@ final class Succession {
         }
       }
       return change;
+    }
+
+    /**
+     * Returns whether the previous start is the last one that has unpacked into the volume of
+     * {@code entries}. Another worker may have done so since, or that start lacked the volume.
+     */
+    boolean agreesWith(Collection<Manifest.Entry> entries) {
+      return entries.stream()
+          .filter(entry -> !entry.isRetired() && !entry.owner().endsWith(UNFINISHED))
+          .allMatch(entry -> previousIds.contains(entry.owner()));
     }
   }
 
@@ -50,10 +61,13 @@ final class Succession {
     }
     overlappedIds.removeAll(currentIds);
     newIds.addAll(currentIds);
-    // The entries and the files lack the artifacts that have no file in this volume.
-    newIds.addAll(change.insertedIds());
-    Set<String> previousIds = new HashSet<>(change.removedIds());
-    entries.values().forEach(entry -> previousIds.remove(entry.owner()));
+    Set<String> previousIds = new HashSet<>();
+    if (change.agreesWith(entries.values())) {
+      // The entries and the files lack the artifacts that have no file in this volume.
+      newIds.addAll(change.insertedIds());
+      previousIds.addAll(change.removedIds());
+      entries.values().forEach(entry -> previousIds.remove(entry.owner()));
+    }
     Set<String> unfinishedIds = new HashSet<>();
     for (Manifest.Entry entry : entries.values()) {
       newIds.remove(entry.owner());

@@ -49,6 +49,21 @@ final class VolumeUpdateTest {
     assertThat(fixture.readVolume()).isEqualTo(expectedFiles);
   }
 
+  /** Another worker has unpacked version 2 into the shared volume. */
+  @Test
+  void updateIgnoresPreviousArtifactsThatContradictTheManifest() throws IOException {
+    Artifact stale = fixture.createTar("echo 1 >only-1");
+    fixture.unpackArtifacts(stale);
+    fixture.unpackArtifacts(fixture.createTar("echo 2 >only-2"));
+    fixture.runScript("echo mine >data/rows");
+
+    fixture.unpackWithOptions(
+        List.of("--slot-volume", "0", "data", "--previous-artifact", stale.id()),
+        fixture.createTar("echo 3 | tee only-3 >rows"));
+
+    assertThat(fixture.readVolume()).isEqualTo("only-3:3 rows:mine");
+  }
+
   @Test
   void onlyTheContentDecidesWhetherATaskHasChangedAFile() throws IOException {
     fixture.unpackArtifacts(fixture.createTar("echo 1 | tee edited copied >touched"));
