@@ -81,6 +81,19 @@ final class MountOrderTest {
     assertThat(runSuccessfully(launch)).isEqualTo("row\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void recreatedParentOfAVolumeBelongsToTheTask(String image) throws Exception {
+    TaskLaunch.Builder launch =
+        createTask(++lastTaskId, image, "touch app/pid app/state/pid; ls app/state/data")
+            .mergeFrom(createVolume("d", "", "app/state/data"));
+    launch
+        .getTemplateBuilder()
+        .addInitCommands(createAuxiliaryCommand("reset", "touch app/state/data/rows; mv app old"));
+
+    assertThat(runSuccessfully(launch)).isEqualTo("rows\n");
+  }
+
   @Test
   void initCommandCannotRedirectTheSourceOfAnArchive() throws Exception {
     Files.writeString(directory.resolve("key"), "key");

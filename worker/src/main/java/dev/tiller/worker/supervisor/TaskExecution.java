@@ -305,7 +305,7 @@ public final class TaskExecution implements TaskProcess {
         stopStep(step);
         return exit;
       }
-      stage = waitForSetup(() -> processes.createNextStage(prepared.network()));
+      stage = waitForSetup(() -> processes.createNextStage(prepared.network(), prepared.files()));
     }
     return runLastStage(prepared, stage);
   }

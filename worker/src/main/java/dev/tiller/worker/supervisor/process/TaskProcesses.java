@@ -91,15 +91,18 @@ public final class TaskProcesses {
         return new Prepared(List.of(step), network, files, mainSandbox);
       }
     }
-    return new Prepared(createNextStage(network), network, files, mainSandbox);
+    return new Prepared(createNextStage(network, files), network, files, mainSandbox);
   }
 
   /**
    * Returns one init command, or the sidecars followed by the main command. The previous stage must
    * have exited. Blocks on the disk and on the task's volumes.
    */
-  public List<Step> createNextStage(@Nullable CommandProcess network) throws IOException {
+  public List<Step> createNextStage(@Nullable CommandProcess network, TaskFiles files)
+      throws IOException {
     ArtifactHistory.recordIds(task);
+    // An init command may have moved them.
+    TaskVolumes.createMountParents(task, files.owner());
     List<Step> steps = new ArrayList<>();
     do {
       Map.Entry<TaskCommand, Sandbox> next = requireNonNull(pendingSandboxes.pollFirstEntry());

@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor.volumes;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Namespaces;
@@ -149,7 +151,8 @@ public final class TaskVolumes {
   }
 
   /**
-   * Creates the volumes' ancestors in the task's directory, which would otherwise belong to root.
+   * Creates the volumes' missing ancestors in the task's directory, which would otherwise belong to
+   * root. None of the task's commands may be running.
    */
   public static void createMountParents(TaskContext task, UserIds owner) throws IOException {
     checkPaths(task.getTemplate());
@@ -157,8 +160,11 @@ public final class TaskVolumes {
       Path path = Path.of(VolumeMounts.normalizePath(task.getTemplate(), mount));
       for (int count = 1; count < path.getNameCount() && !path.isAbsolute(); count++) {
         Path parent = task.getWorkDirectory().resolve(path.subpath(0, count));
-        owner.changeOwner(
-            task.settings(), Directories.createBelow(task.getWorkDirectory(), parent));
+        boolean isMissing = !Files.exists(parent, NOFOLLOW_LINKS);
+        Directories.createBelow(task.getWorkDirectory(), parent);
+        if (isMissing) {
+          owner.changeOwner(task.settings(), parent);
+        }
       }
     }
   }
