@@ -7,6 +7,7 @@ import static dev.tiller.worker.Launches.setLease;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -24,6 +25,7 @@ import dev.tiller.protocol.wire.ExecOutput;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
+import dev.tiller.worker.supervisor.process.Programs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.DatagramPacket;
@@ -758,11 +760,15 @@ record ContainerTest(User user) {
     assertThat(addedBytes).isLessThan(10_000_000);
   }
 
-  private static long measureSupervisorHeap() throws IOException {
+  /** Every supervisor is PID 2, so another one's start deletes the attach socket in /tmp. */
+  private static long measureSupervisorHeap() {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    Process process =
-        new ProcessBuilder(jcmd, "" + worker.getSupervisor().pid(), "GC.class_histogram").start();
-    String histogram = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    List<String> command = List.of(jcmd, "" + worker.getSupervisor().pid(), "GC.class_histogram");
+    String histogram =
+        await("a histogram")
+            .atMost(Duration.ofMinutes(1))
+            .ignoreException(IOException.class)
+            .until(() -> Programs.runProgram(command), output -> output.contains("\nTotal "));
     return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
