@@ -4,6 +4,9 @@ import dev.tiller.cli.nomad.syntax.Block;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -46,6 +49,13 @@ record CommandConverter(
             task.getLine("driver"), "the driver %s: Tiller runs processes and containers", driver);
       }
     }
+    ScriptReferences.reportUnexpandedReferences(
+        Stream.of("command", "args")
+            .flatMap(field -> command.path(field).valueStream())
+            .map(JsonNode::asString)
+            .toList(),
+        config.getLine("args"),
+        findings);
     Block env = task.getBlock("env");
     env.getTexts()
         .forEach((name, value) ->
@@ -71,11 +81,59 @@ record CommandConverter(
    */
   private String translateText(String text, int line) {
     String translated = SHARED_PATH.matcher(text).replaceAll("\\${TILLER_TASK_DIR}/alloc/");
-    return variables.translate(
-        NomadGroup.isContainer(task)
-            ? RELATIVE_PATH.matcher(translated).replaceAll("/$1/")
-            : translated,
-        line);
+    if (NomadGroup.isContainer(task)) {
+      translated = RELATIVE_PATH.matcher(translated).replaceAll("/$1/");
+    }
+    if (!translated.equals(text)) {
+      findings.addNote(
+          line,
+          "\"%s\" became \"%s\"; restore it if it names no file of the task",
+          text,
+          translated);
+    }
+    TaskDirectories.reportLiteralPaths(task, translated, line, findings);
+    return variables.translate(translated, line);
+  }
+
+  /**
+   * Nomad looks for a process's program in "local" and in the task's directory before PATH, and
+   * makes it executable. Call this when {@code job} has all its files and artifacts.
+   */
+  void resolveProgram(ObjectNode job) {
+    if (NomadGroup.isContainer(task) || !(command.get("command") instanceof ArrayNode arguments)) {
+      return;
+    }
+    String program = arguments.get(0).asString();
+    String relativePath = program.replaceFirst("^(\\$\\{TILLER_TASK_DIR}|\\.)/", "");
+    boolean isSearched = !program.startsWith("/") && !program.startsWith("${");
+    for (String path :
+        isSearched ? List.of("local/" + relativePath, relativePath) : List.of(relativePath)) {
+      boolean isFound =
+          job.path("artifacts")
+              .valueStream()
+              .anyMatch(artifact -> path.equals(ArtifactConverter.findFilePath(artifact)));
+      for (JsonNode file : job.path("files")) {
+        if (file.path("path").asString().equals(path)) {
+          ((ObjectNode) file).put("executable", true);
+          isFound = true;
+        }
+      }
+      if (isFound) {
+        if (isSearched) {
+          arguments.set(0, path.contains("/") ? path : "./" + path);
+        }
+        return;
+      }
+    }
+    if (!program.startsWith("/")
+        && job.path("artifacts")
+            .valueStream()
+            .anyMatch(artifact -> ArtifactConverter.findFilePath(artifact) == null)) {
+      findings.addNote(
+          task.getBlock("config").getLine("command"),
+          "if an archive has %s, it must be executable there and named by its whole path: Tiller does not search local/",
+          program);
+    }
   }
 
   /** Converts the settings that all commands of a Tiller task share. {@code command} is the job. */

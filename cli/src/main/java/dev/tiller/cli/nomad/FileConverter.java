@@ -2,7 +2,6 @@ package dev.tiller.cli.nomad;
 
 import dev.tiller.cli.nomad.syntax.Block;
 import java.util.List;
-import java.util.Map;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Converts one task's templates and artifacts. */
@@ -11,12 +10,13 @@ record FileConverter(
     Block task,
     TaskVariables variables,
     MountConverter mounts,
-    Map<String, ServiceAddress> services,
+    List<ServiceAddress> services,
     ObjectNode output,
     EnvConflicts envConflicts,
     Findings findings) {
   void convertFiles() {
-    task.listBlocks("artifact").forEach(this::convertArtifact);
+    task.listBlocks("artifact")
+        .forEach(new ArtifactConverter(variables, mounts, output, findings)::convertArtifact);
     task.listBlocks("template").forEach(this::convertTemplate);
     task.listBlocks("identity").forEach(this::convertIdentity);
     mounts.reportUnusedBindings();
@@ -45,29 +45,6 @@ record FileConverter(
     }
   }
 
-  private void convertArtifact(Block artifact) {
-    String source =
-        variables.translateConstant(artifact.getText("source", ""), artifact.getLine("source"));
-    String url = source.replaceFirst("[?&]checksum=[^&]*$", "");
-    String checksum =
-        artifact.getBlock("options").getText("checksum", source.substring(url.length()));
-    String path = mounts.locateFile(artifact.getText("destination", "local/"), artifact.getLine());
-    if (!url.matches("https?://.*")) {
-      findings.skipBlock(
-          artifact, "the artifact %s: Tiller downloads only over http and https", source);
-    } else if (!checksum.matches("(.*[=:])?\\p{XDigit}{64}")) {
-      findings.skipBlock(
-          artifact, "the artifact %s needs options.checksum = \"sha256:...\"", source);
-    } else {
-      output
-          .withArrayProperty("artifacts")
-          .addObject()
-          .put("url", url)
-          .put("sha256", checksum.substring(checksum.length() - 64))
-          .put("path", artifact.getText("mode", "any").equals("file") ? path : path + "/");
-    }
-  }
-
   private void convertTemplate(Block template) {
     String path = mounts.locateFile(template.getText("destination", ""), template.getLine());
     String data = template.getText("data", "");
@@ -79,6 +56,8 @@ record FileConverter(
     ObjectNode file = output.objectNode().put("path", path);
     var converter = new TemplateConverter(template, variables, services, findings);
     String text = converter.convertText(data);
+    TaskDirectories.reportLiteralPaths(
+        task, converter.getLiteralText(), template.getLine("data"), findings);
     if (text == null) {
       file.put("content", data);
     } else {
@@ -86,14 +65,27 @@ record FileConverter(
       file.put(converter.hasTags() ? "template" : "content", text);
     }
     convertChangeMode(template, file);
-    if (template.getText("perms", "644").matches("\\d?[1357]\\d\\d")) {
-      file.put("executable", true);
-    }
+    convertPermissions(template, file);
     if (isEnv && text != null) {
       file.put("env", true);
       envConflicts.addFile(task, text, template.getLine());
     }
     addFile(file, template.getLine());
+  }
+
+  private void convertPermissions(Block template, ObjectNode file) {
+    String permissions = template.getText("perms", "644");
+    boolean isExecutable = permissions.matches("\\d*[1357]\\d\\d");
+    String mode = isExecutable ? "755" : "644";
+    if (isExecutable) {
+      file.put("executable", true);
+    }
+    int line = template.getLine("perms");
+    if (!permissions.matches("0*[0-7]{2}[4-7]")) {
+      findings.addUnsupported(line, "perms = %s: the file has the mode %s", permissions, mode);
+    } else if (!permissions.matches("0*" + mode)) {
+      findings.addNote(line, "perms = %s became the mode %s", permissions, mode);
+    }
   }
 
   private void addFile(ObjectNode file, int line) {

@@ -2,8 +2,8 @@ package dev.tiller.cli.nomad;
 
 import dev.tiller.cli.nomad.syntax.Block;
 import dev.tiller.server.jobspec.Labels;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -15,6 +15,7 @@ final class GroupConverter {
   private final GroupPorts ports;
   private final TaskVariables mainVariables;
   private final EnvConflicts envConflicts = new EnvConflicts();
+  private final List<CommandConverter> commands = new ArrayList<>();
   private final ObjectNode output = JsonNodeFactory.instance.objectNode();
 
   GroupConverter(NomadGroup group, Findings findings) {
@@ -28,23 +29,24 @@ final class GroupConverter {
     return group.group().getLine();
   }
 
-  /** Adds the services that the group registers to {@code services}, by name. */
-  void addServices(Map<String, ServiceAddress> services) {
+  /** Adds the services that the group registers to {@code services}. */
+  void addServices(List<ServiceAddress> services) {
     for (Block service : group.listBlocks("service")) {
       String port = ports.findName(service.getText("port", ""));
       if (port != null) {
-        services.put(
-            ServiceConverter.getServiceName(group, service, mainVariables),
-            new ServiceAddress(group.name(), port));
+        String name = ServiceConverter.getServiceName(group, service, mainVariables);
+        services.add(new ServiceAddress(name, service.listTexts("tags"), group.name(), port));
       }
     }
   }
 
-  ObjectNode convertGroup(Map<String, ServiceAddress> services) {
+  ObjectNode convertGroup(List<ServiceAddress> services) {
     convertIdentity();
     for (Block task : group.tasks()) {
       convertTask(task, services);
     }
+    commands.forEach(command -> command.resolveProgram(output));
+    checkStartOrder();
     envConflicts.reportConflicts(findings);
     TaskDirectories.addPlaceholderFiles(output);
     convertEphemeralDisk();
@@ -86,7 +88,7 @@ final class GroupConverter {
     }
   }
 
-  private void convertTask(Block task, Map<String, ServiceAddress> services) {
+  private void convertTask(Block task, List<ServiceAddress> services) {
     boolean isMain = task.equals(group.getMainTask());
     ObjectNode command = isMain ? output : addCommand(task);
     if (command == null) {
@@ -96,6 +98,7 @@ final class GroupConverter {
         isMain ? mainVariables : new TaskVariables(group, task, ports, findings);
     var commandConverter = new CommandConverter(task, variables, command, findings);
     commandConverter.convertCommand();
+    commands.add(commandConverter);
     if (isMain) {
       commandConverter.convertSharedSettings();
     } else {
@@ -117,7 +120,7 @@ final class GroupConverter {
     Block lifecycle = task.getBlock("lifecycle");
     String hook = lifecycle.getText("hook", "");
     boolean isSidecar = lifecycle.isTrue("sidecar") || hook.isEmpty();
-    if (!isSidecar && !hook.equals("prestart")) {
+    if (hook.equals("poststop") || (!isSidecar && !hook.equals("prestart"))) {
       findings.skipBlock(
           task, "the %s task %s: Tiller has init commands and sidecars", hook, task.getLabel());
       return null;
@@ -138,6 +141,29 @@ final class GroupConverter {
         .put("name", NomadGroup.toName(task.getLabel()));
   }
 
+  /** Nomad starts all tasks of a hook together. Tiller runs each init command, then sidecars. */
+  private void checkStartOrder() {
+    int initCount = output.path("init").size();
+    for (Block task : group.tasks().subList(1, group.tasks().size())) {
+      Block lifecycle = task.getBlock("lifecycle");
+      String hook = lifecycle.getText("hook", "");
+      boolean isSidecar = lifecycle.isTrue("sidecar");
+      if (hook.equals("prestart") && isSidecar && initCount > 0) {
+        findings.addUnsupported(
+            task.getLine(),
+            "the prestart sidecar %s starts only after the init commands have ended",
+            task.getLabel());
+      } else if (hook.equals("prestart") && !isSidecar && initCount > 1) {
+        findings.addNote(task.getLine(), "the prestart tasks run one at a time, and not together");
+      } else if (hook.equals("poststart") && isSidecar) {
+        findings.addUnsupported(
+            task.getLine(),
+            "the poststart sidecar %s starts before the main command",
+            task.getLabel());
+      }
+    }
+  }
+
   /** A setting that equals the main task's needs no finding. */
   private void checkSharedSettings(Block task) {
     Block main = group.getMainTask();
@@ -145,6 +171,10 @@ final class GroupConverter {
       if (task.findText(name) != null && !task.getText(name, "").equals(main.getText(name, ""))) {
         findings.addUnsupported(
             task.getLine(name), "%s: all commands have that of the main task", name);
+      } else if (name.equals("user")
+          && task.findText(name) == null
+          && main.findText(name) != null) {
+        findings.addNote(task.getLine(), "%s: all commands have that of the main task", name);
       }
     }
     if (output.has("registry_secret")) {
@@ -173,7 +203,9 @@ final class GroupConverter {
               .valueStream()
               .anyMatch(name -> name.asString().equals(parameter))) {
             // A dispatch overrides the variable.
-            output.withObjectProperty("env").put(parameter, value);
+            output
+                .withObjectProperty("env")
+                .put(parameter, mainVariables.translate(value, getLine()));
           } else if (Labels.isValid(key, value)) {
             output.withObjectProperty("labels").put(key, value);
           } else if (!value.isEmpty()) {

@@ -22,6 +22,7 @@ final class GroupPorts {
     List<Block> networks = new ArrayList<>(group.group().listBlocks("network"));
     Map<String, Integer> mappedPorts = new LinkedHashMap<>();
     boolean usesHostNetwork = !NomadGroup.isContainer(group.getMainTask());
+    boolean isPrivateInNomad = false;
     for (Block task : group.tasks()) {
       networks.addAll(task.getBlock("resources").listBlocks("network"));
       Block config = task.getBlock("config");
@@ -33,6 +34,7 @@ final class GroupPorts {
           .forEach(label -> mappedPorts.put(label, portMap.getInteger(label, 0)));
       String mode = config.getText("network_mode", "bridge");
       usesHostNetwork |= mode.equals("host");
+      isPrivateInNomad |= NomadGroup.isContainer(task) && !mode.equals("host");
       if (!List.of("host", "bridge").contains(mode)) {
         findings.addUnsupported(
             config.getLine("network_mode"),
@@ -43,6 +45,7 @@ final class GroupPorts {
     boolean mapsPorts = !usesHostNetwork;
     for (Block network : networks) {
       String mode = network.getText("mode", "host");
+      isPrivateInNomad |= !mode.equals("host");
       if (!List.of("host", "bridge").contains(mode)) {
         findings.addUnsupported(
             network.getLine("mode"), "network mode %s: Tiller has no CNI", mode);
@@ -63,8 +66,25 @@ final class GroupPorts {
         if (taskPort == 0 && staticPort < FIRST_UNPRIVILEGED_PORT) {
           taskPort = staticPort;
         }
-        portsByName.put(toName(port.getLabel()), new Port(staticPort, mapsPorts ? taskPort : 0));
+        if (!mapsPorts
+            && NomadGroup.isContainer(group.getMainTask())
+            && staticPort > 0
+            && staticPort < FIRST_UNPRIVILEGED_PORT) {
+          findings.addUnsupported(
+              port.getLine("static"),
+              "a container on the worker's network cannot listen on port %d",
+              staticPort);
+        }
+        String name = toName(port.getLabel());
+        findings.checkUniqueName(
+            port.getLine(), "port %s of %s".formatted(name, group.name()), port.getLabel());
+        portsByName.put(name, new Port(staticPort, mapsPorts ? taskPort : 0));
       }
+    }
+    if (isPrivateInNomad && portsByName.values().stream().allMatch(port -> port.taskPort == 0)) {
+      findings.addNote(
+          group.getMainTask().getLine(),
+          "the task has the worker's network, so each port on which it listens is reachable and may conflict; only a container with a port that has `to` gets a private network");
     }
   }
 

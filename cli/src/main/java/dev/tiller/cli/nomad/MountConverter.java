@@ -83,13 +83,14 @@ final class MountConverter {
     if (volume.isTrue("per_alloc")) {
       addSlotVolume(source, path, isReadOnly, mount.getLine());
     } else {
+      findings.checkUniqueName(
+          volume.getLine(), "host volume " + NomadGroup.toName(source), source);
       addVolume("host_volume", source, path, isReadOnly, mount.getLine());
       findings.addNote(
           volume.getLine(),
           "start the workers with --host-volume %s=PATH",
           NomadGroup.toName(source));
     }
-    volume.markRead();
     if (mount.getText("propagation_mode", "private").equals("bidirectional")) {
       findings.addUnsupported(
           mount.getLine("propagation_mode"), "a task's mounts never reach the worker");
@@ -119,6 +120,7 @@ final class MountConverter {
       findings.addUnsupported(line, "%s: Tiller's containers do not run under a daemon", source);
     } else {
       String name = source.equals("/") ? "root" : NomadGroup.toName(source);
+      findings.checkUniqueName(line, "host volume " + name, Path.of(source).normalize().toString());
       addVolume("host_volume", name, target, isReadOnly, line);
       findings.addNote(line, "start the workers with --host-volume %s=%s", name, source);
     }

@@ -44,7 +44,7 @@ public final class NomadImporter {
   /** A file that has been read. */
   public final class SourceFile {
     private final Block root;
-    private final Findings findings = new Findings();
+    private final Findings findings = new Findings(sourcesByName);
     private final List<GroupConverter> groups = new ArrayList<>();
 
     private SourceFile(Block root) {
@@ -86,7 +86,8 @@ public final class NomadImporter {
   }
 
   private final InputVariables variables;
-  private final Map<String, ServiceAddress> services = new HashMap<>();
+  private final List<ServiceAddress> services = new ArrayList<>();
+  private final Map<String, String> sourcesByName = new HashMap<>();
   private final Set<String> jobNames = new HashSet<>();
 
   public NomadImporter(InputVariables variables) {

@@ -19,7 +19,11 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
       datacenters.forEach(output.withArrayProperty("datacenters")::add);
     }
     String pool = group.job().getText("node_pool", "default");
-    if (!pool.equals("default") && !pool.equals("all")) {
+    if (pool.equals("default")) {
+      findings.addNote(
+          group.job().getLine("node_pool"),
+          "the job may run on any worker; if you use node pools, add a constraint on meta.pool");
+    } else if (!pool.equals("all")) {
       output
           .withArrayProperty("constraints")
           .addObject()
@@ -52,9 +56,11 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
 
   private void convertConstraint(Block constraint) {
     String operator = constraint.getText("operator", "=");
-    if (constraint.isTrue("distinct_hosts") || operator.equals("distinct_hosts")) {
-      if (!constraint.getText("value", "true").equals("false")) {
-        output.withArrayProperty("constraints").addObject().put("operator", "distinct_hosts");
+    if (constraint.findBoolean("distinct_hosts") != null || operator.equals("distinct_hosts")) {
+      if (!constraint
+          .getText("distinct_hosts", constraint.getText("value", "true"))
+          .equals("false")) {
+        addDistinctHosts(constraint);
       }
       constraint.markRead();
     } else if (constraint.findText("distinct_property") != null
@@ -67,6 +73,17 @@ record PlacementConverter(NomadGroup group, ObjectNode output, Findings findings
       if (condition != null) {
         output.withArrayProperty("constraints").add(condition);
       }
+    }
+  }
+
+  private void addDistinctHosts(Block constraint) {
+    output.withArrayProperty("constraints").addObject().put("operator", "distinct_hosts");
+    Block job = group.job();
+    if (job.listBlocks("constraint").contains(constraint)
+        && job.listBlocks("group").size() + job.listBlocks("task").size() > 1) {
+      findings.addUnsupported(
+          constraint.getLine(),
+          "distinct_hosts separates only the tasks of one group, since each group became a job");
     }
   }
 

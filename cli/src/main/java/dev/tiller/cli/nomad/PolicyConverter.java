@@ -10,6 +10,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Converts when a group's tasks start, restart, stop and update. */
 record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
   private static final long DEFAULT_MAX_LEASE_MILLIS = 5 * Units.MINUTE;
+  private static final long NOMAD_KILL_TIMEOUT_MILLIS = 5 * Units.SECOND;
   private static final Map<String, String> CRON_ALIASES =
       Map.of(
           "@hourly", "0 * * * *",
@@ -25,6 +26,8 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     group.job().listBlocks("parameterized").forEach(this::convertParameters);
     // A later block is more specific.
     group.listBlocks("update").forEach(this::convertUpdate);
+    reportZeroDuration(group.listBlocks("update"), "min_healthy_time");
+    reportZeroDuration(group.listBlocks("update"), "progress_deadline");
     convertCanaries();
     for (Block migrate : group.listBlocks("migrate")) {
       if (migrate.getInteger("max_parallel", 1) > 1) {
@@ -42,6 +45,19 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     Long millis = block.findMillis(name);
     if (millis != null && millis > 0) {
       target.put(field, Units.formatDuration(millis));
+    }
+  }
+
+  /** Reports if the last of {@code blocks} that has {@code name} sets it to 0. */
+  private void reportZeroDuration(List<Block> blocks, String name) {
+    for (Block block : blocks.reversed()) {
+      Long millis = block.findMillis(name);
+      if (millis != null) {
+        if (millis == 0) {
+          findings.addNote(block.getLine(name), "%s = 0 is omitted, so a longer one applies", name);
+        }
+        return;
+      }
     }
   }
 
@@ -86,7 +102,7 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     List<Block> restarts = new ArrayList<>(group.group().listBlocks("restart"));
     restarts.addAll(group.getMainTask().listBlocks("restart"));
     List<Block> reschedules = group.listBlocks("reschedule");
-    if (restarts.isEmpty() && reschedules.isEmpty()) {
+    if (restarts.isEmpty() && reschedules.isEmpty() && !group.isBatch()) {
       return;
     }
     ObjectNode policy = output.withObjectProperty("restart");
@@ -97,7 +113,8 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
       restartsForEver = restart.getText("mode", restartsForEver ? "delay" : "fail").equals("delay");
       copyDuration(restart, "delay", policy, "delay");
     }
-    int rescheduleCount = group.isBatch() ? 1 : 0;
+    reportZeroDuration(restarts, "delay");
+    int rescheduleCount = group.getNomadType().equals("batch") ? 1 : 0;
     boolean reschedulesForEver = !group.isBatch();
     for (Block reschedule : reschedules) {
       rescheduleCount = reschedule.getInteger("attempts", rescheduleCount);
@@ -115,15 +132,45 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
   }
 
   private void convertStops() {
-    for (Block task : group.tasks().reversed()) {
-      copyDuration(task, "kill_timeout", output, "stop_timeout");
-      copyDuration(task, "shutdown_delay", output, "shutdown_delay");
+    if (group.tasks().stream().anyMatch(task -> task.findMillis("kill_timeout") != null)) {
+      long timeoutMillis = getLongestMillis("kill_timeout", NOMAD_KILL_TIMEOUT_MILLIS);
+      output.put("stop_timeout", Units.formatDuration(timeoutMillis));
     }
-    copyDuration(group.group(), "shutdown_delay", output, "shutdown_delay");
+    // A task's delay follows that of its group.
+    long delayMillis =
+        getMillis(group.group(), "shutdown_delay", 0) + getLongestMillis("shutdown_delay", 0);
+    if (delayMillis > 0) {
+      output.put("shutdown_delay", Units.formatDuration(delayMillis));
+    }
     String signal = group.getMainTask().findText("kill_signal");
     if (signal != null) {
       output.put("stop_signal", signal);
     }
+  }
+
+  /** Returns the longest duration {@code name} of the tasks, and reports those that differ. */
+  private long getLongestMillis(String name, long defaultMillis) {
+    long longestMillis =
+        group.tasks().stream()
+            .mapToLong(task -> getMillis(task, name, defaultMillis))
+            .max()
+            .orElseThrow();
+    for (Block task : group.tasks()) {
+      if (getMillis(task, name, defaultMillis) != longestMillis) {
+        findings.addNote(
+            task.getLine(name),
+            "%s: all commands have the longest, %s",
+            name,
+            Units.formatDuration(longestMillis));
+      }
+    }
+    return longestMillis;
+  }
+
+  /** Nomad takes 0 for its default. */
+  private static long getMillis(Block block, String name, long defaultMillis) {
+    Long millis = block.findMillis(name);
+    return millis == null || millis == 0 ? defaultMillis : millis;
   }
 
   private void convertLease() {
@@ -197,6 +244,14 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     if (fields.size() == 6 && !fields.removeLast().equals("*")) {
       findings.addUnsupported(line, "the year of %s: a schedule repeats every year", expression);
     }
+    if (fields.size() == 5) {
+      // In Nomad, 6 ends a week, and a day field is unrestricted only if it is "*".
+      fields.set(4, fields.get(4).replaceAll("(?<=^|,)([0-6]|[A-Za-z]+)/", "$1-6/"));
+      if (!fields.get(2).equals("*") && !fields.get(4).equals("*")) {
+        fields.set(2, fields.get(2).replace("*/", "1-31/"));
+        fields.set(4, fields.get(4).replace("*/", "0-6/"));
+      }
+    }
     return String.join(" ", fields);
   }
 
@@ -204,7 +259,10 @@ record PolicyConverter(NomadGroup group, ObjectNode output, Findings findings) {
     ObjectNode parameters = output.withObjectProperty("parameters");
     for (String kind : List.of("required", "optional")) {
       for (String key : parameterized.listTexts("meta_" + kind)) {
-        parameters.withArrayProperty(kind).add(TaskVariables.toParameterName(key));
+        String name = TaskVariables.toParameterName(key);
+        findings.checkUniqueName(
+            parameterized.getLine(), "parameter %s of %s".formatted(name, group.name()), key);
+        parameters.withArrayProperty(kind).add(name);
       }
     }
     if (parameterized.getText("payload", "optional").equals("required")) {

@@ -1,4 +1,6 @@
 package dev.tiller.cli.nomad;
 
-/** The Tiller job and port that stand for a service of Nomad. */
-record ServiceAddress(String jobName, String portName) {}
+import java.util.List;
+
+/** One registration of Nomad's service {@code name}, and the Tiller job and port for it. */
+record ServiceAddress(String name, List<String> tags, String jobName, String portName) {}

@@ -1,6 +1,8 @@
 package dev.tiller.cli.nomad;
 
+import dev.tiller.cli.nomad.syntax.Block;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -10,7 +12,37 @@ final class TaskDirectories {
   private static final List<String> SHARED_DIRECTORIES =
       List.of("alloc/data", "alloc/logs", "alloc/tmp");
 
+  /** Group 1 is what precedes the name of one of Nomad's directories, which is group 2. */
+  private static final Pattern LITERAL_PATH =
+      Pattern.compile(
+          "(?<![\\w./}-])(?:file://)?(/|\\.\\./|(?:\\./)?(?=\\w+/))(alloc|local|secrets)(?![\\w.-])");
+
   private TaskDirectories() {}
+
+  /** Reports the paths in {@code text} that lead to a directory of {@code task} only in Nomad. */
+  static void reportLiteralPaths(Block task, String text, int line, Findings findings) {
+    boolean isContainer = NomadGroup.isContainer(task);
+    boolean hasOwnRoot = !List.of("raw_exec", "exec2").contains(task.getText("driver", ""));
+    for (MatchResult path : LITERAL_PATH.matcher(text).results().toList()) {
+      boolean isShared = path.group(2).equals("alloc");
+      boolean isAbsolute = path.group(1).equals("/");
+      if (isAbsolute
+          ? hasOwnRoot && (isShared || !isContainer)
+          : isShared && path.group(1).equals("../")) {
+        findings.addUnsupported(
+            line,
+            "the path %s: that directory is ${TILLER_TASK_DIR}/%s",
+            path.group(),
+            path.group(2));
+      } else if (!isAbsolute && isContainer && !isShared) {
+        findings.addNote(
+            line,
+            "if %s/ is a path, write /%s/: a container's default working directory is /task",
+            path.group(),
+            path.group(2));
+      }
+    }
+  }
 
   /** Adds an empty file to each of Nomad's directories that {@code job} refers to and lacks. */
   static void addPlaceholderFiles(ObjectNode job) {

@@ -84,6 +84,8 @@ final class TaskVariables {
           String value = findValue(match.group(1));
           if (value != null) {
             scriptVariables.put(match.group(1), value);
+          } else if (!getEnv().containsKey(match.group(1))) {
+            findings.addUnsupported(line, "${%s} has no value in Tiller", match.group(1));
           }
         });
     if (text.contains(".service.consul")) {
@@ -146,15 +148,30 @@ final class TaskVariables {
       return findMetaValue(name.substring("NOMAD_META_".length()));
     }
     List<String> datacenters = group.job().listTexts("datacenters");
+    String jobId = group.job().getText("id", group.job().getLabel());
+    String jobName = group.job().getText("name", group.job().getLabel());
+    // Each launch is a job of its own in Nomad, with another ID and name.
+    boolean launchesChildren =
+        Stream.of("periodic", "parameterized")
+            .anyMatch(type -> !group.job().listBlocks(type).isEmpty());
     return switch (name) {
       case "NOMAD_TASK_DIR" -> getDirectory("local");
       case "NOMAD_SECRETS_DIR" -> getDirectory("secrets");
       case "NOMAD_ALLOC_DIR" -> getDirectory("alloc");
       case "NOMAD_ALLOC_INDEX" -> "${TILLER_SLOT}";
-      case "NOMAD_ALLOC_ID", "NOMAD_SHORT_ALLOC_ID" -> "${TILLER_FENCING_TOKEN}";
+      case "NOMAD_ALLOC_ID", "NOMAD_SHORT_ALLOC_ID" -> {
+        findings.addNote(
+            task.getLine(), "%s became TILLER_FENCING_TOKEN, which is a number and no UUID", name);
+        yield "${TILLER_FENCING_TOKEN}";
+      }
       case "NOMAD_ALLOC_NAME" ->
-          "%s.%s[${TILLER_SLOT}]".formatted(group.job().getLabel(), group.group().getLabel());
-      case "NOMAD_JOB_NAME", "NOMAD_JOB_ID", "NOMAD_JOB_PARENT_ID", "JOB" -> group.job().getLabel();
+          launchesChildren
+              ? null
+              : "%s.%s[${TILLER_SLOT}]".formatted(jobId, group.group().getLabel());
+      case "NOMAD_JOB_ID" -> launchesChildren ? null : jobId;
+      case "NOMAD_JOB_NAME" -> launchesChildren ? null : jobName;
+      case "NOMAD_JOB_PARENT_ID" -> launchesChildren ? jobId : null;
+      case "JOB" -> jobName;
       case "NOMAD_GROUP_NAME", "TASKGROUP", "GROUP" -> group.group().getLabel();
       case "NOMAD_TASK_NAME", "TASK" -> task.getLabel();
       case "NOMAD_NAMESPACE" -> group.job().getText("namespace", "${TILLER_NAMESPACE}");
@@ -206,6 +223,9 @@ final class TaskVariables {
         .filter(entry -> toParameterName(entry.getKey()).equalsIgnoreCase(toParameterName(suffix)))
         .map(Map.Entry::getValue)
         .findFirst()
+        // Nomad replaces references among the metadata in no defined order.
+        .filter(value -> !value.contains("NOMAD_META_"))
+        .map(value -> translate(value, task.getLine()))
         .orElse(null);
   }
 }

@@ -20,13 +20,14 @@ final class TemplateConverter {
   private static final String OPEN = "\uE003";
   private static final String CLOSE = "\uE004";
 
-  private static final String QUOTED = "[\"`]([^\"`]*)[\"`]";
+  private static final String QUOTED = "[\"`]([^\"`\\\\]*)[\"`]";
+  private static final Pattern QUOTED_OR_SPACE = Pattern.compile("(\"[^\"]*\"|`[^`]*`)|\\s+");
   private static final Pattern BINDING = Pattern.compile("(?:\\$\\w+ ?, ?)?(\\$\\w+) ?:= ?(.*)");
   private static final Pattern PIPE = Pattern.compile("(.*) ?\\| ?(toJSON|trimSpace|quote)");
 
-  /** Nothing but a job's parameters, which a dispatch may omit. */
+  /** Nothing but secrets, and a job's parameters, which a dispatch may omit. */
   private static final Pattern MAY_BE_EMPTY =
-      Pattern.compile("(%senv\\.(?!TILLER_)\\w+%s)*".formatted(OPEN, CLOSE));
+      Pattern.compile("(%s(env\\.(?!TILLER_)|secrets\\.)[\\w.-]+%s)*".formatted(OPEN, CLOSE));
 
   /** What an expression denotes. */
   private sealed interface Value {}
@@ -35,10 +36,11 @@ final class TemplateConverter {
 
   private record ServiceList(ServiceAddress service) implements Value {}
 
-  /** A task of a service: the current one of a section, or else the first. */
-  private record Instance(ServiceAddress service, boolean isInSection) implements Value {}
+  /** A task of a service: the current one of the section at a depth, or the first if that is 0. */
+  private record Instance(ServiceAddress service, long sectionDepth) implements Value {}
 
-  private record SecretPath(String path) implements Value {}
+  /** {@code store} is the function that reads {@code path}, such as "nomadVar". */
+  private record SecretPath(String store, String path) implements Value {}
 
   /** An open action, with the tags that its {@code else} and {@code end} become. */
   private record Scope(
@@ -56,9 +58,10 @@ final class TemplateConverter {
 
   private final Block template;
   private final TaskVariables variables;
-  private final Map<String, ServiceAddress> services;
+  private final List<ServiceAddress> services;
   private final Findings findings;
   private final StringBuilder output = new StringBuilder();
+  private final StringBuilder literalText = new StringBuilder();
   private final Deque<Scope> scopes = new ArrayDeque<>();
   private final Map<String, Value> bindings = new HashMap<>();
   private int line;
@@ -69,17 +72,17 @@ final class TemplateConverter {
           new Rule("\\(([^()]*(?:\\([^()]*\\)[^()]*)*)\\)", match -> evaluate(match.group(1))),
           new Rule("(?:env|mustEnv) Q", match -> findVariable(match.group(1))),
           new Rule("(?:envOrDefault Q|or \\(env Q\\)) Q", this::findVariableOrDefault),
-          new Rule("key Q", match -> getSecret(match.group(1))),
+          new Rule("key Q", match -> getSecret("key", match.group(1))),
           new Rule("keyOrDefault Q Q", this::getSecretWithoutDefault),
-          new Rule("(?:nomadVar|secret) Q", match -> new SecretPath(match.group(1))),
+          new Rule("(nomadVar|secret) Q", match -> new SecretPath(match.group(1), match.group(2))),
           new Rule(
-              "(?:service|nomadService)(?: \\d+ \\S+)? Q(?: \"(?:passing|any)\")?",
+              "(?:service|nomadService) Q(?: \"passing\")?",
               match -> new ServiceList(getService(match.group(1)))),
           new Rule(
               "index (.+) 0",
               match ->
                   evaluate(match.group(1)) instanceof ServiceList list
-                      ? new Instance(list.service, /* isInSection= */ false)
+                      ? new Instance(list.service, /* sectionDepth= */ 0)
                       : null),
           new Rule("index (.+) Q", match -> getField(evaluate(match.group(1)), match.group(2))),
           new Rule("\\.", _ -> scopes.isEmpty() ? null : scopes.getFirst().dot),
@@ -91,10 +94,7 @@ final class TemplateConverter {
                       evaluate(match.group(1).isEmpty() ? "." : match.group(1)), match.group(2))));
 
   TemplateConverter(
-      Block template,
-      TaskVariables variables,
-      Map<String, ServiceAddress> services,
-      Findings findings) {
+      Block template, TaskVariables variables, List<ServiceAddress> services, Findings findings) {
     this.template = template;
     this.variables = variables;
     this.services = services;
@@ -116,17 +116,29 @@ final class TemplateConverter {
       appendLiteral(text.substring(position, action.start()), trimsStart, action.group(1) != null);
       line = template.getLine("data") + (int) text.substring(0, action.end()).lines().count();
       line -= text.contains("\n") ? 0 : 1;
-      if (!convertAction(action.group(2).strip().replaceAll("\\s+", " "))) {
+      if (!convertAction(collapseWhitespace(action.group(2).strip()))) {
         findings.addUnsupported(
             line, "the template action %s; the file has the template's source", action.group());
         return null;
       }
+      // Only an action that prints a value can be the start of a path.
+      literalText.append(
+          action.group(2).matches("(?s)\\s*(range|with|if|else|end)\\b.*") ? " " : "}");
       position = action.end();
       trimsStart = action.group(3) != null;
     }
     appendLiteral(text.substring(position), trimsStart, /* trimsEnd= */ false);
     String result = output.toString();
     return hasTags() ? writeDelimiters(result) : result;
+  }
+
+  private static String collapseWhitespace(String action) {
+    return QUOTED_OR_SPACE.matcher(action).replaceAll(match -> match.group(1) == null ? " " : "$1");
+  }
+
+  /** Returns the text outside the actions, with "}" in place of each value. */
+  String getLiteralText() {
+    return literalText.toString();
   }
 
   /** Uses the first pair of delimiters that no literal text can be mistaken for. */
@@ -148,6 +160,7 @@ final class TemplateConverter {
   }
 
   private void appendLiteral(String text, boolean trimsStart, boolean trimsEnd) {
+    literalText.append(text);
     String trimmed = trimsStart ? text.stripLeading() : text;
     trimmed = trimsEnd ? trimmed.stripTrailing() : trimmed;
     // Mustache drops the line break after a section's tag that is alone on its line, and Go keeps
@@ -197,7 +210,7 @@ final class TemplateConverter {
       String endTag = formatTag("/" + section);
       scope =
           new Scope(
-              new Instance(list.service, /* isInSection= */ true),
+              new Instance(list.service, countSections() + 1),
               endTag + formatTag("^" + section),
               endTag);
     } else if (value instanceof ServiceList list) {
@@ -224,8 +237,6 @@ final class TemplateConverter {
         && value != null
         && !(value instanceof Text text && MAY_BE_EMPTY.matcher(text.mustache).matches())) {
       scope = new Scope(value, null, "");
-    } else if (keyword.equals("if") && argument.startsWith("nomadVarExists ")) {
-      scope = new Scope(outerDot, null, "");
     } else {
       return false;
     }
@@ -234,6 +245,11 @@ final class TemplateConverter {
     }
     scopes.push(scope);
     return true;
+  }
+
+  /** Counts the open sections over a service, each of which hides the task of an outer one. */
+  private long countSections() {
+    return scopes.stream().filter(scope -> scope.endTags.contains("/services.")).count();
   }
 
   private @Nullable Value evaluate(String expression) {
@@ -262,19 +278,24 @@ final class TemplateConverter {
   private @Nullable Value findVariableOrDefault(Matcher match) {
     String name = match.group(1) != null ? match.group(1) : match.group(2);
     Value value = findVariable(name);
-    return value != null || name.matches("(NOMAD_|attr\\.|meta\\.|node\\.).*")
-        ? value
-        : new Text(match.group(3));
+    if (value instanceof Text text && MAY_BE_EMPTY.matcher(text.mustache).matches()) {
+      return null;
+    } else if (value != null || name.matches("(NOMAD_|attr\\.|meta\\.|node\\.).*")) {
+      return value;
+    }
+    findings.addNote(line, "%s is taken to be unset, so its default is inserted", name);
+    return variables.getEnv().containsKey(name) ? null : new Text(match.group(3));
   }
 
   private @Nullable Value getField(@Nullable Value owner, String field) {
     if (owner instanceof SecretPath secret) {
       return field.equals("Data") || field.equals("data")
           ? secret
-          : getSecret(secret.path + "/" + field);
+          : getSecret(secret.store, secret.path + "/" + field);
     } else if (owner instanceof Text text) {
       return field.equals("Value") ? text : null;
-    } else if (!(owner instanceof Instance instance)) {
+    } else if (!(owner instanceof Instance instance)
+        || (instance.sectionDepth != 0 && instance.sectionDepth != countSections())) {
       return null;
     } else {
       String name =
@@ -287,11 +308,11 @@ final class TemplateConverter {
             default -> null;
           };
       if (name == null) {
-        return field.equals("Name") ? new Text(instance.service.jobName()) : null;
+        return field.equals("Name") ? new Text(instance.service.name()) : null;
       }
       String section = "services." + instance.service.jobName();
       return new Text(
-          instance.isInSection
+          instance.sectionDepth != 0
               ? formatTag(name)
               : formatTag("#" + section)
                   + formatTag("#-first")
@@ -307,29 +328,51 @@ final class TemplateConverter {
         "a secret has no default, so store \"%s\" if %s has no value",
         match.group(2),
         match.group(1));
-    return getSecret(match.group(1));
+    return getSecret("key", match.group(1));
   }
 
-  private Text getSecret(String path) {
+  private Text getSecret(String store, String path) {
     String name = NomadGroup.toName(path.replaceFirst("^nomad/jobs/", "").replace('.', '-'));
     findings.addNote(line, "store the value of %s with `tiller secret put %s`", path, name);
+    findings.checkUniqueName(line, "secret " + name, store + " " + path);
     return new Text(formatTag("secrets." + name));
   }
 
   /** {@code query} may have a tag before a dot, and a datacenter or status at its end. */
   private ServiceAddress getService(String query) {
-    String name = query.replaceFirst("[@|~].*", "").replaceFirst(".*\\.", "");
-    ServiceAddress known = services.get(name);
+    String taggedName = query.replaceFirst("[@|~?].*", "");
+    String name = taggedName.replaceFirst(".*\\.", "");
+    String tag = taggedName.replaceFirst("\\.?[^.]*$", "");
+    List<ServiceAddress> named =
+        services.stream().filter(service -> service.name().equals(name)).toList();
+    List<ServiceAddress> matches =
+        named.stream().filter(service -> tag.isEmpty() || service.tags().contains(tag)).toList();
     if (!name.equals(query)) {
       findings.addNote(line, "the filter in %s is omitted: all healthy tasks are listed", query);
     }
-    if (known == null) {
+    if (named.isEmpty()) {
       findings.addNote(
           line,
           "the service %s is taken to be the port http of that job; import both files together to resolve it",
           name);
+      return new ServiceAddress(name, List.of(), NomadGroup.toName(name), "http");
     }
-    return known != null ? known : new ServiceAddress(NomadGroup.toName(name), "http");
+    ServiceAddress first = (matches.isEmpty() ? named : matches).getFirst();
+    long addressCount =
+        matches.stream()
+            .map(match -> List.of(match.jobName(), match.portName()))
+            .distinct()
+            .count();
+    if (addressCount != 1) {
+      findings.addUnsupported(
+          line,
+          "%s matches %d groups or ports, and the template lists only the port %s of %s",
+          query,
+          addressCount,
+          first.portName(),
+          first.jobName());
+    }
+    return first;
   }
 
   private static String formatTag(String content) {

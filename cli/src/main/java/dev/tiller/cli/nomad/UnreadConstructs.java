@@ -1,14 +1,63 @@
 package dev.tiller.cli.nomad;
 
+import static java.util.Map.entry;
+
 import dev.tiller.cli.nomad.syntax.Block;
 import dev.tiller.cli.nomad.syntax.Block.UnreadMember;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Reports whatever no converter has read. Only the constructs listed here are harmless. */
 final class UnreadConstructs {
   private static final Map<String, String> HARMLESS_REASONS = new HashMap<>();
   private static final Map<String, String> ADVICE = new HashMap<>();
+
+  /** By block type, the attributes whose default in Nomad is false, 0 or an empty object. */
+  private static final Map<String, Set<String>> ZERO_DEFAULTS =
+      Map.ofEntries(
+          entry("job", Set.of("all_at_once", "stop", "dispatched")),
+          entry("group", Set.of("prevent_reschedule_on_lost", "stop_after_client_disconnect")),
+          entry("disconnect", Set.of("stop_on_client_after")),
+          entry("lifecycle", Set.of("sidecar")),
+          entry("resources", Set.of("iops", "disk", "disk_mb", "secrets", "secrets_mb")),
+          entry("network", Set.of("mbits")),
+          entry("port", Set.of("ignore_collision")),
+          entry(
+              "service", Set.of("enable_tag_override", "meta", "canary_meta", "tagged_addresses")),
+          entry(
+              "check",
+              Set.of(
+                  "expose",
+                  "tls_skip_verify",
+                  "grpc_use_tls",
+                  "success_before_passing",
+                  "failures_before_warning")),
+          entry("check_restart", Set.of("ignore_warnings")),
+          entry(
+              "template", Set.of("err_missing_key", "error_on_missing_key", "vault_grace", "once")),
+          entry("restart", Set.of("render_templates")),
+          entry("artifact", Set.of("chown", "insecure", "getter_insecure", "headers")),
+          entry("volume", Set.of("sticky", "read_only", "per_alloc")),
+          entry("spread", Set.of("weight")),
+          entry(
+              "config",
+              Set.of(
+                  "privileged",
+                  "force_pull",
+                  "tty",
+                  "interactive",
+                  "init",
+                  "readonly_rootfs",
+                  "auth_soft_fail",
+                  "advertise_ipv6_address",
+                  "shm_size",
+                  "pids_limit",
+                  "oom_score_adj",
+                  "labels",
+                  "sysctl",
+                  "ulimit",
+                  "storage_opt")));
 
   static {
     addHarmless("a Tiller cluster is one region", "job.region");
@@ -88,6 +137,10 @@ final class UnreadConstructs {
     addHarmless("/dev/shm is limited only by the task's memory", "config.shm_size");
     addHarmless("Tiller runs no image's HEALTHCHECK", "config.healthchecks");
     addHarmless("no task mounts it", "group.volume");
+    addHarmless(
+        "any number of tasks may mount a host volume, as a file system",
+        "volume.access_mode",
+        "volume.attachment_mode");
     addHarmless("templates and discovery need no Consul", "group.consul", "task.consul");
     addHarmless("a task's lease decides when it stops and is replaced", "disconnect.reconcile");
     addAdvice(
@@ -123,6 +176,10 @@ final class UnreadConstructs {
 
   static void reportMembers(Block root, Findings findings) {
     for (UnreadMember member : root.listUnreadMembers()) {
+      if (member.isZero()
+          && ZERO_DEFAULTS.getOrDefault(member.parentType(), Set.of()).contains(member.name())) {
+        continue;
+      }
       String path = member.parentType() + "." + member.name();
       String reason = HARMLESS_REASONS.get(path);
       if (reason != null) {

@@ -23,8 +23,13 @@ public final class Block {
   private static final Map<String, Double> MILLIS_BY_UNIT =
       Map.of("ns", 1e-6, "us", 1e-3, "µs", 1e-3, "ms", 1.0, "s", 1e3, "m", 6e4, "h", 3.6e6);
 
-  /** An attribute or block that nothing has read. {@code parentType} is that of its block. */
-  public record UnreadMember(String parentType, String name, int line) {}
+  /**
+   * An attribute or block that nothing has read.
+   *
+   * @param parentType the type of its block
+   * @param isZero whether it is an attribute whose value is false, 0 or an empty object
+   */
+  public record UnreadMember(String parentType, String name, int line, boolean isZero) {}
 
   private record Attribute(Object value, int line) {}
 
@@ -191,19 +196,19 @@ public final class Block {
     }
   }
 
-  /** Lists the unread members, at any depth. An attribute with a zero value asks for nothing. */
+  /** Lists the unread members, at any depth. Nomad takes an empty string or list for unset. */
   public List<UnreadMember> listUnreadMembers() {
     List<UnreadMember> members = new ArrayList<>();
     attributes.forEach((name, attribute) -> {
-      if (!readNames.contains(name) && !Values.isZero(attribute.value)) {
-        members.add(new UnreadMember(type, name, attribute.line));
+      if (!readNames.contains(name) && !Values.isUnset(attribute.value)) {
+        members.add(new UnreadMember(type, name, attribute.line, Values.isZero(attribute.value)));
       }
     });
     for (Block block : blocks) {
       if (readNames.contains(block.type)) {
         members.addAll(block.listUnreadMembers());
       } else {
-        members.add(new UnreadMember(type, block.type, block.line));
+        members.add(new UnreadMember(type, block.type, block.line, /* isZero= */ false));
       }
     }
     return members;

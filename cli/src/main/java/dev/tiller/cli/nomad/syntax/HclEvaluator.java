@@ -238,7 +238,9 @@ final class HclEvaluator {
     }
     List<Object> elements = Values.toList(collection);
     for (int index = 0; index < elements.size(); index++) {
-      action.accept(BigDecimal.valueOf(index), elements.get(index));
+      Object element = elements.get(index);
+      action.accept(
+          collection instanceof HclTypes.SetValue ? element : BigDecimal.valueOf(index), element);
     }
   }
 

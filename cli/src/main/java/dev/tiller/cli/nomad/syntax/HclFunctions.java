@@ -30,13 +30,11 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Strings;
-import org.apache.commons.text.WordUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.ObjectMapper;
@@ -46,7 +44,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** The functions of Nomad's HCL. Relative paths start at {@code directory}. */
 record HclFunctions(Path directory) {
   private static final int MAX_RANGE_LENGTH = 1024;
-  private static final Pattern FORMAT_VERB = Pattern.compile("%([-+0-9.]*)([a-z%])");
+  private static final Pattern WORD_START = Pattern.compile("(?<![\\p{L}\\p{N}_])\\p{L}");
 
   /** Throws {@link IllegalArgumentException} for an unknown name or unsuitable arguments. */
   Object call(String name, List<Object> arguments) {
@@ -69,18 +67,21 @@ record HclFunctions(Path directory) {
     return switch (name) {
       case "lower" -> texts.get(0).toLowerCase(Locale.ROOT);
       case "upper" -> texts.get(0).toUpperCase(Locale.ROOT);
-      case "title" -> WordUtils.capitalize(texts.get(0));
+      case "title" ->
+          WORD_START
+              .matcher(texts.get(0))
+              .replaceAll(letter -> letter.group().toUpperCase(Locale.ROOT));
       case "trimspace" -> texts.get(0).strip();
       case "chomp" -> CharMatcher.anyOf("\r\n").trimTrailingFrom(texts.get(0));
       case "trim" -> CharMatcher.anyOf(texts.get(1)).trimFrom(texts.get(0));
       case "trimprefix" -> Strings.CS.removeStart(texts.get(0), texts.get(1));
       case "trimsuffix" -> Strings.CS.removeEnd(texts.get(0), texts.get(1));
       case "replace" -> texts.get(0).replace(texts.get(1), texts.get(2));
-      case "regex_replace" ->
-          com.google.re2j.Pattern.compile(texts.get(1))
-              .matcher(texts.get(0))
-              .replaceAll(texts.get(2));
-      case "split" -> Splitter.on(texts.get(0)).splitToList(texts.get(1));
+      case "regex_replace" -> HclFormats.replaceMatches(texts.get(0), texts.get(1), texts.get(2));
+      case "split" ->
+          texts.get(0).isEmpty()
+              ? texts.get(1).codePoints().mapToObj(Character::toString).toList()
+              : Splitter.on(texts.get(0)).splitToList(texts.get(1));
       case "strlen" -> BigDecimal.valueOf(texts.get(0).codePoints().count());
       case "substr" ->
           StringUtils.left(
@@ -90,11 +91,12 @@ record HclFunctions(Path directory) {
           texts
               .get(1)
               .replace("\n", "\n" + " ".repeat(Math.min(toInteger(arguments.get(0)), 1024)));
-      case "format" -> formatText(texts.get(0), texts.subList(1, texts.size()).iterator());
+      case "format" -> HclFormats.formatText(texts.get(0), arguments.subList(1, arguments.size()));
       case "basename" -> String.valueOf(Path.of(texts.get(0)).getFileName());
       case "dirname" ->
           texts.get(0).contains("/") ? StringUtils.substringBeforeLast(texts.get(0), "/") : ".";
-      case "urlencode" -> URLEncoder.encode(texts.get(0), UTF_8);
+      case "urlencode" ->
+          URLEncoder.encode(texts.get(0), UTF_8).replace("*", "%2A").replace("%7E", "~");
       case "base64encode" -> Base64.getEncoder().encodeToString(texts.get(0).getBytes(UTF_8));
       case "base64decode" -> new String(Base64.getDecoder().decode(texts.get(0)), UTF_8);
       case "sha256" -> Hashing.sha256().hashString(texts.get(0), UTF_8).toString();
@@ -111,9 +113,7 @@ record HclFunctions(Path directory) {
               .map(Values::toText)
               .collect(Collectors.joining(toText(first)));
       case "formatlist" ->
-          toList(arguments.get(1)).stream()
-              .map(element -> formatText(toText(first), List.of(toText(element)).iterator()))
-              .toList();
+          HclFormats.formatList(toText(first), arguments.subList(1, arguments.size()));
       case "concat" -> arguments.stream().flatMap(list -> toList(list).stream()).toList();
       case "flatten" -> flatten(first).toList();
       case "length" ->
@@ -203,22 +203,6 @@ record HclFunctions(Path directory) {
       numbers.add(BigDecimal.valueOf(number));
     }
     return numbers;
-  }
-
-  private static String formatText(String format, Iterator<String> arguments) {
-    return FORMAT_VERB
-        .matcher(format)
-        .replaceAll(verb ->
-            Matcher.quoteReplacement(
-                switch (verb.group(2)) {
-                  case "%" -> "%";
-                  case "q" -> new JsonMapper().writeValueAsString(arguments.next());
-                  case "d", "x" ->
-                      String.format(
-                          Locale.ROOT, verb.group(), toNumber(arguments.next()).toBigInteger());
-                  case "f" -> String.format(Locale.ROOT, verb.group(), toNumber(arguments.next()));
-                  default -> ("%" + verb.group(1) + "s").formatted(arguments.next());
-                }));
   }
 
   private static @Nullable Object toJava(Object value) {

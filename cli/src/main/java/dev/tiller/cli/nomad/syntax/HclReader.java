@@ -86,12 +86,7 @@ public final class HclReader {
             throw new IllegalArgumentException(
                 "the variable %1$s has no value; pass --var %1$s=VALUE".formatted(name));
           }
-          return switch (Values.isNull(value) ? "" : type) {
-            case "string" -> Values.toText(value);
-            case "number" -> Values.toNumber(value);
-            case "bool" -> Values.toBoolean(value);
-            default -> value;
-          };
+          return HclTypes.convertValue(value, type);
         });
   }
 

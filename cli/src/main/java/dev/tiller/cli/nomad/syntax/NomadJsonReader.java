@@ -73,6 +73,10 @@ public final class NomadJsonReader {
   private static final Set<String> VERBATIM_FIELDS =
       Set.of("Config", "Env", "Meta", "GetterOptions", "GetterHeaders", "Header");
 
+  /** Objects that have an effect even if they are empty. */
+  private static final Set<String> FEATURE_FIELDS =
+      Set.of("ParameterizedJob", "Periodic", "Vault", "Connect");
+
   /** What the servers record about a job, which is no part of its definition. */
   private static final Set<String> STATUS_FIELDS =
       Set.of(
@@ -128,7 +132,8 @@ public final class NomadJsonReader {
     object.forEachEntry((field, value) -> {
       JsonPointer fieldPath = path.appendProperty(field);
       String name = type.equals("port") && field.equals("Value") ? "static" : getHclName(field);
-      if (STATUS_FIELDS.contains(field) || (value.isObject() && isZero(value))) {
+      if (STATUS_FIELDS.contains(field)
+          || (value.isObject() && isZero(value) && !FEATURE_FIELDS.contains(field))) {
         return;
       } else if (VERBATIM_FIELDS.contains(field) && value.isObject()) {
         var child = new Block(name, "", getLine(fieldPath));

@@ -98,15 +98,16 @@ final class Values {
         : left.equals(right);
   }
 
-  /** Returns whether {@code value} is what Nomad assumes for most absent attributes. */
+  static boolean isUnset(Object value) {
+    return value.equals("") || (value instanceof List<?> list && list.isEmpty());
+  }
+
   static boolean isZero(Object value) {
     return switch (value) {
-      case String text -> text.isEmpty();
       case BigDecimal number -> number.signum() == 0;
       case Boolean truth -> !truth;
-      case List<?> list -> list.isEmpty();
-      case Map<?, ?> map -> map.values().stream().allMatch(Values::isZero);
-      default -> true;
+      case Map<?, ?> map -> map.isEmpty();
+      default -> false;
     };
   }
 
