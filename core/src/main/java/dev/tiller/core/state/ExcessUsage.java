@@ -8,9 +8,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derived: what a job's live tasks hold beyond the {@link Allowance} of their slots. An empty slot
  * may start at any time, so it does not offset a surplus or larger task in another.
+ *
+ * @param beyondSlots counts a slot that the allowance does not cover in full
+ * @param beyondSize counts, of every slot, only what exceeds the allowance's task size
  */
-record ExcessUsage(long cpuMillis, long memoryMib, NamedCounts devices) {
-  static final ExcessUsage NONE = new ExcessUsage(0, 0, NamedCounts.NONE);
+record ExcessUsage(Amount beyondSlots, Amount beyondSize) {
+  static final ExcessUsage NONE = new ExcessUsage(Amount.ZERO, Amount.ZERO);
+
+  /** The resources that have a quota. */
+  record Amount(long cpuMillis, long memoryMib, NamedCounts devices) {
+    static final Amount ZERO = new Amount(0, 0, NamedCounts.NONE);
+
+    Amount plus(Amount other, long factor) {
+      return other.equals(ZERO)
+          ? this
+          : new Amount(
+              cpuMillis + factor * other.cpuMillis,
+              memoryMib + factor * other.memoryMib,
+              devices.plus(other.devices.times(factor)));
+    }
+
+    Amount min(Amount other) {
+      return new Amount(
+          Math.min(cpuMillis, other.cpuMillis),
+          Math.min(memoryMib, other.memoryMib),
+          devices.min(other.devices));
+    }
+  }
 
   /** Each slot with an index below {@code slotCount} may start a task of this size. */
   record Allowance(int slotCount, int cpuMillis, int memoryMib, NamedCounts devices) {
@@ -18,6 +42,10 @@ record ExcessUsage(long cpuMillis, long memoryMib, NamedCounts devices) {
 
     /** The {@code slotCount} of a system job, which may start one task on each worker. */
     static final int PER_WORKER = -1;
+
+    Amount getTaskSize() {
+      return new Amount(cpuMillis, memoryMib, devices);
+    }
 
     /** A system job can still have a former service's slots, many of them on one worker. */
     boolean coversSlot(Slot slot) {
@@ -48,7 +76,7 @@ record ExcessUsage(long cpuMillis, long memoryMib, NamedCounts devices) {
         || oldAllowance.memoryMib != allowance.memoryMib
         || !oldAllowance.devices.equals(allowance.devices)) {
       job.slots().forEach(slot -> sum.addSlot(slot, allowance, 1));
-      return new ExcessUsage(sum.cpuMillis, sum.memoryMib, sum.devices);
+      return new ExcessUsage(sum.beyondSlots, sum.beyondSize);
     }
     job.slots()
         .forEachChangedKey(
@@ -63,23 +91,28 @@ record ExcessUsage(long cpuMillis, long memoryMib, NamedCounts devices) {
       sum.addSlot(slot, allowance, 1);
     }
     return new ExcessUsage(
-        cpuMillis + sum.cpuMillis, memoryMib + sum.memoryMib, devices.plus(sum.devices));
+        beyondSlots.plus(sum.beyondSlots, 1), beyondSize.plus(sum.beyondSize, 1));
   }
 
   private static final class Sum {
-    long cpuMillis;
-    long memoryMib;
-    NamedCounts devices = NamedCounts.NONE;
+    Amount beyondSlots = Amount.ZERO;
+    Amount beyondSize = Amount.ZERO;
 
     void addSlot(@Nullable Slot slot, Allowance allowance, long sign) {
       if (slot != null) {
         WorkerUsage held = WorkerUsage.ofSlot(slot);
-        boolean isRequested = allowance.coversSlot(slot);
-        cpuMillis += sign * Math.max(0, held.cpuMillis() - (isRequested ? allowance.cpuMillis : 0));
-        memoryMib += sign * Math.max(0, held.memoryMib() - (isRequested ? allowance.memoryMib : 0));
-        NamedCounts excess =
-            held.devices().minus(isRequested ? allowance.devices : NamedCounts.NONE);
-        devices = devices.plus(excess.max(NamedCounts.NONE).times(sign));
+        var excess =
+            new Amount(
+                Math.max(0, held.cpuMillis() - allowance.cpuMillis),
+                Math.max(0, held.memoryMib() - allowance.memoryMib),
+                held.devices().minus(allowance.devices).max(NamedCounts.NONE));
+        beyondSize = beyondSize.plus(excess, sign);
+        beyondSlots =
+            beyondSlots.plus(
+                allowance.coversSlot(slot)
+                    ? excess
+                    : new Amount(held.cpuMillis(), held.memoryMib(), held.devices()),
+                sign);
       }
     }
   }

@@ -9,6 +9,7 @@ import dev.tiller.core.model.NamedCounts;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.state.ExcessUsage.Allowance;
+import dev.tiller.core.state.ExcessUsage.Amount;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,17 +70,23 @@ record JobUsage(
     JobUsage requested =
         held.isEmpty() ? request.usage() : request.usage().withClusterResources(held);
     Allowance allowance = request.allowance();
+    if (allowance.slotCount() == Allowance.PER_WORKER) {
+      return requested.raiseTo(excess.beyondSlots());
+    }
     if (allowance.slotCount() > 0) {
-      return requested.raiseTo(
-          (long) allowance.slotCount() * allowance.cpuMillis() + excess.cpuMillis(),
-          (long) allowance.slotCount() * allowance.memoryMib() + excess.memoryMib(),
-          allowance.devices().times(allowance.slotCount()).plus(excess.devices()));
+      Amount peak = excess.beyondSlots().plus(allowance.getTaskSize(), allowance.slotCount());
+      int parallelism = job.getSpec().getParallelism();
+      if (parallelism == 0) {
+        return requested.raiseTo(peak);
+      }
+      // After any start at most so many slots are live, and the larger tasks may be among them.
+      requested =
+          requested.raiseTo(
+              peak.min(excess.beyondSize().plus(allowance.getTaskSize(), parallelism)));
     }
     JobSummary summary = job.getSummary();
-    return allowance.slotCount() == Allowance.PER_WORKER
-        ? requested.raiseTo(excess.cpuMillis(), excess.memoryMib(), excess.devices())
-        : requested.raiseTo(
-            summary.heldCpuMillis(), summary.heldMemoryMib(), summary.heldDevices());
+    return requested.raiseTo(
+        new Amount(summary.heldCpuMillis(), summary.heldMemoryMib(), summary.heldDevices()));
   }
 
   private JobUsage withClusterResources(NamedCounts held) {
@@ -94,18 +101,18 @@ record JobUsage(
         held);
   }
 
-  private JobUsage raiseTo(long minCpuMillis, long minMemoryMib, NamedCounts minDevices) {
-    return minCpuMillis <= cpuMillis
-            && minMemoryMib <= memoryMib
-            && devices.coversDemand(minDevices)
+  private JobUsage raiseTo(Amount minimum) {
+    return minimum.cpuMillis() <= cpuMillis
+            && minimum.memoryMib() <= memoryMib
+            && devices.coversDemand(minimum.devices())
         ? this
         : new JobUsage(
             jobCount,
-            Math.max(cpuMillis, minCpuMillis),
-            Math.max(memoryMib, minMemoryMib),
+            Math.max(cpuMillis, minimum.cpuMillis()),
+            Math.max(memoryMib, minimum.memoryMib()),
             cpuMillisPerWorker,
             memoryMibPerWorker,
-            devices.max(minDevices),
+            devices.max(minimum.devices()),
             devicesPerWorker,
             heldClusterResources);
   }
@@ -118,15 +125,15 @@ record JobUsage(
           (int) cpuMillisPerWorker,
           (int) memoryMibPerWorker,
           devicesPerWorker);
-    } else if ((cpuMillis == 0 && memoryMib == 0) || job.getSpec().getParallelism() > 0) {
-      // Under a parallelism, any slot may start, but only in place of another.
+    } else if (cpuMillis == 0 && memoryMib == 0) {
       return Allowance.NONE;
     }
     int slotCount = (int) countSlots(job.getSpec());
     Resources size = job.getSpec().getTask().getResources();
-    return hasStableRevision(job)
+    boolean isArray = job.getSpec().getParallelism() > 0;
+    return isArray || hasStableRevision(job)
         ? new Allowance(
-            slotCount,
+            isArray ? job.getSpec().getCount() : slotCount,
             size.getCpuMillis(),
             size.getMemoryMib(),
             NamedCounts.of(size.getDevicesList()))
