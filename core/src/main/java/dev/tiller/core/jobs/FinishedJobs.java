@@ -5,6 +5,7 @@ import dev.tiller.core.controller.queue.Lane;
 import dev.tiller.core.decision.BatchOutcomes;
 import dev.tiller.core.decision.HistoryBounds;
 import dev.tiller.core.decision.ProposedState;
+import dev.tiller.core.jobs.schedule.Templates;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespaces;
@@ -102,7 +103,7 @@ public final class FinishedJobs {
       return true;
     }
     JobWrite.Builder write = JobWrite.newBuilder().setName(name);
-    if (isAwaited(name) || isLastChild(name)) {
+    if (isAwaited(name) || isLastChild(name) || Templates.isNeededByLaunch(proposed.getState(), job)) {
       // Its next pass adds it again.
       queue.markDirtyAfter(name, RECHECK_MILLIS);
     } else if (job.slots().size() <= JobEdit.MAX_SLOT_COUNT

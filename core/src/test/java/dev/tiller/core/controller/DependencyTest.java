@@ -192,6 +192,31 @@ class DependencyTest {
   }
 
   @Test
+  void failedChildIsKeptUntilTheWaitingLaunchOfItsTimeHasReadIt() {
+    fixture.putJob(createScheduledSpec("import", Overlap.ALLOW));
+    fixture.putJob(createScheduledSpec("report", Overlap.WAIT).addDependsOn("import"));
+    fixture.advanceBy(60_000);
+    String firstImport = getLastChild("import");
+    String firstReport = getLastChild("report");
+    completeJob(firstImport);
+    fixture.advanceBy(60_000);
+    String stoppedImport = getLastChild("import");
+    fixture.stopJob(stoppedImport, false);
+    fixture.reportAssignedChanges();
+    fixture.advanceBy(FinishedJobs.RETENTION_MILLIS);
+    fixture.advanceBy(60_000);
+    completeJob(getLastChild("import"));
+    assertThat(fixture.getJob(firstImport)).isNull();
+
+    completeJob(firstReport);
+
+    assertThat(fixture.getJob(stoppedImport.replace("import", "report")).record().getFailed())
+        .isTrue();
+    fixture.advanceBy(60_000);
+    assertThat(fixture.getJob(stoppedImport)).isNull();
+  }
+
+  @Test
   void revertThatWouldCloseACycleIsRefused() {
     fixture.putJob(createBatchSpec("first").addDependsOn("second"));
     fixture.putJob(createBatchSpec("first"));

@@ -23,9 +23,11 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +231,32 @@ public final class Templates {
     }
     String skipReason = findSkipReason(state, record, dueMillis);
     return new Choice(skipReason == null ? lastName : null, skipReason);
+  }
+
+  /**
+   * Returns whether {@link #chooseChild} will choose {@code child} for a waiting launch of a
+   * dependent template, or for a launched job that has not recorded its choice yet.
+   */
+  public static boolean isNeededByLaunch(ClusterState state, JobState child) {
+    long childMillis = child.record().getScheduledAtMs();
+    String templateName = childMillis == 0 ? null : JobSpecs.findTemplateName(child.name());
+    JobState template = templateName == null ? null : state.findVisibleJob(templateName);
+    if (template == null || !template.getSpec().hasSchedule()) {
+      return false;
+    }
+    return state.getJobLinks().getNames(Relation.WAITER, template.name()).stream()
+        .map(state::findVisibleJob)
+        .filter(Objects::nonNull)
+        .map(JobState::record)
+        .filter(waiter -> waiter.getAwaitedChildrenCount() == 0)
+        // If the first time from childMillis has a later child, so have the times after it.
+        .flatMap(waiter ->
+            Stream.concat(
+                    Stream.of(waiter.getScheduledAtMs()),
+                    waiter.getWaitingLaunchesAtMsList().stream())
+                .filter(millis -> millis >= childMillis)
+                .limit(1))
+        .anyMatch(millis -> findDueMillis(state, template, millis) == childMillis);
   }
 
   /**
