@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
+import dev.tiller.core.model.Task;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,5 +154,21 @@ class JobHistoryTest {
 
     assertThat(fixture.getJob("job").versions().stream().map(v -> v.getRevision()).distinct())
         .hasSize(6);
+  }
+
+  @Test
+  void historyKeepsTheVersionOfAStoppingPredecessor() {
+    submitWithoutCount(createRelease(1).setType(JobType.BATCH));
+    Task oldTask = fixture.getTasks("job").getFirst();
+
+    for (int number = 2; number <= 8; number++) {
+      fixture.putJob(createRelease(number).setType(JobType.BATCH));
+    }
+    assertThat(fixture.findTasks(task -> task.getId() == oldTask.getId())).hasSize(1);
+    assertThat(fixture.getJob("job").findRevision(oldTask.getRevision())).isNotNull();
+
+    fixture.reportAssignedChanges();
+    fixture.putJob(createRelease(9).setType(JobType.BATCH));
+    assertThat(fixture.getJob("job").findRevision(oldTask.getRevision())).isNull();
   }
 }

@@ -430,8 +430,10 @@ public final class JobVersions {
 
   private static boolean isNeededByTask(JobState job, JobVersion version) {
     for (Slot slot : job.slots().toList()) {
-      if (slot.hasTask() && slot.getTask().getRevision() == version.getRevision()) {
-        return true;
+      for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
+        if (Slots.getLiveTask(slot, position).getRevision() == version.getRevision()) {
+          return true;
+        }
       }
     }
     return false;
