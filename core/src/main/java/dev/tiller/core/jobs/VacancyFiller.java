@@ -10,6 +10,7 @@ import dev.tiller.core.jobs.counted.SlotReservations;
 import dev.tiller.core.jobs.rollout.AvailabilityBudget;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.placement.WorkerRequest;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -142,20 +143,39 @@ final class VacancyFiller {
     }
   }
 
-  /** Starts every slot of a gang, each on the next of {@code workerIds} that fits, or none. */
+  /**
+   * Starts every slot of a gang, or none. In a restart for changed inputs a slot prefers its last
+   * worker. Otherwise it takes the next of {@code workerIds} that fits.
+   */
   void fillGang(List<Integer> workerIds) {
     int count = goal.getSpec().getCount();
     if (workerIds.size() < count) {
       return;
     }
     int failureCount = GangDecider.countFailedAttempts(goal);
-    int index = 0;
-    for (int position = 0; position < workerIds.size() && index < count; position++) {
-      index += edit.startGangTask(index, failureCount, workerIds.get(position)) ? 1 : 0;
+    Deque<Integer> offered = new ArrayDeque<>(workerIds);
+    for (int index = 0; index < count; index++) {
+      boolean isStarted = restartOnLastWorker(index, failureCount);
+      while (!isStarted && !offered.isEmpty()) {
+        isStarted = edit.startGangTask(index, failureCount, offered.remove());
+      }
+      if (!isStarted) {
+        edit.discardWrite();
+        return;
+      }
     }
-    if (index < count) {
-      edit.discardWrite();
+  }
+
+  /** A new address would change the templates that list the gang, and cause another restart. */
+  private boolean restartOnLastWorker(int index, int failureCount) {
+    Slot slot = goal.job().slots().get(index);
+    if (slot == null || !goal.target().getForChangedInputs()) {
+      return false;
     }
+    int workerId = slot.getLastEnd().getWorkerId();
+    return slot.getLastEnd().getReason() == StopReason.UPDATED
+        && !edit.mustLeave(slot, workerId)
+        && edit.startGangTask(index, failureCount, workerId);
   }
 
   private Deque<Integer> listDestinations() {

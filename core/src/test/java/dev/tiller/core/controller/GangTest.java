@@ -252,4 +252,48 @@ class GangTest {
             "TILLER_PEERS_ALL_REDUCE=[fd00::1]:%d,[fd00::1]:%d"
                 .formatted(firstPort, task.getPorts(0)));
   }
+
+  private void restartForChangedInputs() {
+    fixture.decideCommand(
+        Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName("gang").setForChangedInputs(true)));
+  }
+
+  private List<String> listAddresses() {
+    return fixture.getTasks("gang").stream()
+        .map(task -> task.getWorkerId() + ":" + task.getPortsList())
+        .toList();
+  }
+
+  @Test
+  void restartForChangedInputsKeepsTheAddressOfEachSlot() {
+    fleet.portCountPerWorker = 100;
+    fleet.addWorkers(12, 1000, "dc1");
+    JobSpec.Builder spec = createGang("gang", 6, 400).setType(JobType.SERVICE);
+    spec.getTaskBuilder().getResourcesBuilder().addPortNames("peer");
+    fleet.runJob(spec);
+    List<String> addresses = listAddresses();
+
+    for (int restartCount = 0; restartCount < 10; restartCount++) {
+      long lastTaskId = getLastTaskId();
+      restartForChangedInputs();
+      fleet.reportUntilSettled();
+
+      assertNewAttempt(6, lastTaskId);
+      assertThat(listAddresses()).isEqualTo(addresses);
+    }
+  }
+
+  @Test
+  void restartLeavesAWorkerThatIsDrainedDuringTheStop() {
+    runGang(JobType.SERVICE);
+    int drainedId = fleet.getTask("gang", 1).getWorkerId();
+    long lastTaskId = getLastTaskId();
+
+    restartForChangedInputs();
+    fleet.drainWorker(drainedId, 60_000);
+    fleet.reportUntilSettled();
+
+    assertNewAttempt(3, lastTaskId);
+    assertThat(fixture.getTasks("gang")).noneMatch(task -> task.getWorkerId() == drainedId);
+  }
 }

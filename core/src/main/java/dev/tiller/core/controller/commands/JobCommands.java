@@ -14,16 +14,16 @@ import dev.tiller.core.jobs.versions.AutomaticReverts;
 import dev.tiller.core.jobs.versions.JobVersions;
 import dev.tiller.core.jobs.versions.TypeChanges;
 import dev.tiller.core.model.Command;
-import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Content;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobVersion.CountOrigin;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Parameters;
@@ -43,6 +43,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobLinks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.RouteClaims;
@@ -308,6 +309,10 @@ public final class JobCommands {
           JobSpec spec =
               job.getSpec().toBuilder().setRestartId(job.record().getVersion() + 1).build();
           JobWrite.Builder write = JobVersions.writeSpec(proposed, job, spec);
+          write
+              .getPutVersionsBuilder(0)
+              .setForChangedInputs(
+                  command.getForChangedInputs() && FeatureLevels.hasLevel5(proposed.getState()));
           // The same spec needs no canaries, unless it has not passed its own yet.
           if (rollout.getPromoted()) {
             write.getJobBuilder().getRolloutBuilder().setPromoted(true);
