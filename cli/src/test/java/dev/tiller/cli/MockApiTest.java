@@ -75,6 +75,30 @@ class MockApiTest {
     assertThat(result.exitCode()).isEqualTo(expectedExitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 0", "9, 1"})
+  void watcherDoesNotFollowAnotherRunWithTheSameVersion(long runId, int expectedExitCode)
+      throws Exception {
+    Cli cli =
+        createCli(request ->
+            sendJson(
+                request,
+                switch (request.path()) {
+                  case "/v1/jobs/web" -> addRunId(formatJob("running", 2, ""), runId);
+                  case "/v1/jobs/web/tasks" -> "{'total':0,'items':[]}";
+                  default -> addRunId(CHANGE, 7);
+                }));
+
+    Cli.Result result = cli.runCommand("job", "revert", "web", 1);
+
+    assertThat(result.stderr()).contains(expectedExitCode == 0 ? "[done]" : "superseded");
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+  }
+
+  private static String addRunId(String json, long runId) {
+    return "{'run_id':" + runId + "," + json.substring(1);
+  }
+
   /** N880. Server 1 answers, and server 3 is unreachable. */
   @ParameterizedTest
   @CsvSource({

@@ -122,6 +122,12 @@ final class JobWatcher {
           ? new JobProgress(Phase.IN_PROGRESS, "deleted; its tasks are stopping")
           : JobProgress.evaluateJob(null, watch.followedVersion, goal);
     }
+    Long runId = watch.change.runId();
+    if (runId != null && detail.runId() != null && !runId.equals(detail.runId())) {
+      return new JobProgress(
+          Phase.FAILED,
+          "version %d was superseded by a new run of the job".formatted(watch.change.version()));
+    }
     JobSummary job = detail.summary();
     if (goal == Goal.STOPPED) {
       return JobProgress.evaluateJob(job, watch.followedVersion, goal);

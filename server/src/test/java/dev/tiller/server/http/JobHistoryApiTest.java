@@ -30,6 +30,23 @@ class JobHistoryApiTest {
     }
   }
 
+  @Test
+  void runIdTellsAVersionFromThatOfARecreatedJob(@TempDir Path directory) throws Exception {
+    try (var api = new ApiFixture(directory, 1)) {
+      JsonNode first = parseBody(api.sendRequest("PUT", "/v1/jobs/web", JOB));
+      JsonNode unchanged = parseBody(api.sendRequest("PUT", "/v1/jobs/web", JOB));
+      api.sendRequest("DELETE", "/v1/jobs/web?purge=true", null);
+      JsonNode second = parseBody(api.sendRequest("PUT", "/v1/jobs/web", JOB));
+      JsonNode detail = parseBody(api.sendRequest("GET", "/v1/jobs/web", null));
+
+      assertThat(second.required("version")).isEqualTo(first.required("version"));
+      assertThat(unchanged.required("run_id")).isEqualTo(first.required("run_id"));
+      assertThat(second.required("run_id"))
+          .isEqualTo(detail.required("run_id"))
+          .isNotEqualTo(first.required("run_id"));
+    }
+  }
+
   /** Returns the item at {@code index} without the fields that any two versions can differ in. */
   private static ObjectNode getContent(JsonNode versions, int index) {
     var version = (ObjectNode) versions.required("items").required(index);

@@ -90,7 +90,7 @@ public final class JobCommands {
       return createVersionConflict(spec.getName(), version, command.getExpectedVersion());
     }
     if (visible != null && isRunningSpec(visible, spec)) {
-      return Results.createJobResult(Code.UNCHANGED, version);
+      return createResult(Code.UNCHANGED, visible.record());
     }
     String problem = DependencyCycles.findProblem(proposed.getState(), spec);
     if (problem != null) {
@@ -131,7 +131,7 @@ public final class JobCommands {
           if (job.getSpec().getCount() == command.getCount()
               && job.record().getDeferredCount() == 0
               && !AutomaticReverts.wouldChangeCount(job)) {
-            return Results.createJobResult(Code.UNCHANGED, job.record().getVersion());
+            return createResult(Code.UNCHANGED, job.record());
           }
           JobSpec spec = job.getSpec().toBuilder().setCount(command.getCount()).build();
           CommandResult conflict = findConflict(job, spec);
@@ -206,7 +206,7 @@ public final class JobCommands {
                       ? version.getSpec()
                       : JobVersions.withCurrentCount(job, version));
           if (isRunningSpec(job, spec)) {
-            return Results.createJobResult(Code.UNCHANGED, job.record().getVersion());
+            return createResult(Code.UNCHANGED, job.record());
           }
           String problem = DependencyCycles.findProblem(proposed.getState(), spec);
           if (problem != null) {
@@ -337,7 +337,7 @@ public final class JobCommands {
       return Results.createError(
           Code.INVALID, "job=%s is not a batch job, so restart it as a whole", job.name());
     } else if (!record.getFailed() && BatchRuns.countEnds(job).failedCount() == 0) {
-      return Results.createJobResult(Code.UNCHANGED, record.getVersion());
+      return createResult(Code.UNCHANGED, record);
     }
     Job.Builder resumed =
         record.toBuilder().setAttemptGeneration(record.getAttemptGeneration() + 1);
@@ -434,7 +434,15 @@ public final class JobCommands {
     }
     queue.markDirty(write.getName());
     queue.notifyWatchers(write.getName());
-    return Results.createJobResult(Code.APPLIED, write.getJob().getVersion());
+    return createResult(Code.APPLIED, write.getJob());
+  }
+
+  private CommandResult createResult(Code code, Job job) {
+    return CommandResult.newBuilder()
+        .setCode(code)
+        .setJobVersion(job.getVersion())
+        .setRunId(FeatureLevels.hasLevel5(proposed.getState()) ? job.getRunId() : 0)
+        .build();
   }
 
   /**

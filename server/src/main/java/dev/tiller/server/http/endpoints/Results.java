@@ -56,7 +56,9 @@ final class Results {
         Namespaces.getLocalName(name),
         result.getJobVersion(),
         getOutcome(result),
-        Namespaces.getNamespace(name));
+        Namespaces.getNamespace(name),
+        null,
+        result.getRunId() == 0 ? null : result.getRunId());
   }
 
   private static ChangeOutcome getOutcome(CommandResult result) {

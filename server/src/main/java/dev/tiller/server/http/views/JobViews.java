@@ -159,7 +159,8 @@ public final class JobViews {
         zeroToNull(record.getStableVersion()),
         nextLaunchMillis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(nextLaunchMillis),
         emptyToNull(Namespaces.getLocalName(record.getLastChild())),
-        toInstantOrNull(record.getFinishedAtMs()));
+        toInstantOrNull(record.getFinishedAtMs()),
+        record.getRunId());
   }
 
   public static JobRevision renderVersion(
