@@ -12,6 +12,7 @@ import dev.tiller.core.state.apply.EntrySummary;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeLogTest {
   private static final byte[] ENTRY_BYTES = new byte[64 << 10];
@@ -49,6 +50,28 @@ class ChangeLogTest {
 
     assertThat(page.complete()).isTrue();
     assertThat(page.entries().getFirst().getSequence()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N1968: each namespace is charged for the whole of an entry that it shares",
+      withExceptions = AssertionError.class)
+  void floodInTheSameEntriesEvictsNoEventsOfAQuietNamespace() {
+    var floodWrite = JobWrite.newBuilder().setName("flood/" + "j".repeat(100));
+    var entry =
+        Entry.newBuilder()
+            .addTransactions(
+                Transaction.newBuilder().addJobWrites(JobWrite.newBuilder().setName("quiet/job")));
+    for (int index = 0; index < 600; index++) {
+      entry.addTransactions(Transaction.newBuilder().addJobWrites(floodWrite));
+    }
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      Entry shared = entry.setSequence(sequence).build();
+      log.appendEntry(EntrySummary.summarizeEntry(shared), shared.toByteArray());
+    }
+    appendJobWrites("flood", 1000);
+
+    assertThat(log.readEntries(0, "quiet"::equals).complete()).isTrue();
   }
 
   @Test
