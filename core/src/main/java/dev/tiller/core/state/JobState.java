@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Every record that is stored under one job name.
  *
  * @param record the default instance if the record is missing, which is damage
- * @param versions oldest first
+ * @param versions oldest first. Those with a negative number are of a purged job of this name, and
+ *     are kept only for the inputs of its stopping tasks
  * @param storedSummary derived; null if it is missing
  */
 public record JobState(
@@ -87,8 +88,23 @@ public record JobState(
     return null;
   }
 
-  /** Returns the newest version with {@code revision}. */
+  /** Returns {@link #versions} without those of a purged job of this name. */
+  public List<JobVersion> getHistory() {
+    int index = 0;
+    while (index < versions.size() && versions.get(index).getVersion() < 0) {
+      index++;
+    }
+    return index == 0 ? versions : versions.subList(index, versions.size());
+  }
+
+  /** Returns the newest version in {@link #getHistory} with {@code revision}. */
   public @Nullable JobVersion findRevision(long revision) {
+    JobVersion version = findTaskVersion(revision);
+    return version == null || version.getVersion() < 0 ? null : version;
+  }
+
+  /** Like {@link #findRevision}, but also for a stopping task of a purged job of this name. */
+  public @Nullable JobVersion findTaskVersion(long revision) {
     for (int index = versions.size() - 1; index >= 0; index--) {
       if (versions.get(index).getRevision() == revision) {
         return versions.get(index);

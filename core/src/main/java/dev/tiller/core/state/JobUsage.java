@@ -168,7 +168,7 @@ record JobUsage(
         && (record.getRollout().getStatus() != Rollout.Status.SUCCEEDED
             || record.getStableVersion() != record.getVersion())) {
       // Any slot may still run an earlier version of this run, or be reverted to it.
-      for (JobVersion version : job.versions()) {
+      for (JobVersion version : job.getHistory()) {
         Resources earlier = version.getSpec().getTask().getResources();
         NamedCounts earlierDevices = NamedCounts.of(earlier.getDevicesList());
         if ((earlier.getCpuMillis() > cpuMillis

@@ -7,6 +7,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
@@ -170,5 +171,50 @@ class JobHistoryTest {
     fixture.reportAssignedChanges();
     fixture.putJob(createRelease(9).setType(JobType.BATCH));
     assertThat(fixture.getJob("job").findRevision(oldTask.getRevision())).isNull();
+  }
+
+  private Task purgeJobWithIdentity() {
+    fixture.checksHistory = true;
+    submitWithoutCount(createRelease(1));
+    JobSpec.Builder spec = createRelease(2);
+    spec.getTaskBuilder().setHasIdentity(true);
+    submitWithoutCount(spec);
+    fixture.reportAssignedChanges();
+    Task task = fixture.getTasks("job").getFirst();
+    fixture.stopJob("job", true);
+    return task;
+  }
+
+  @Test
+  void stoppingTaskOfAPurgedJobKeepsItsVersionUntilItHasExited() {
+    Task oldTask = purgeJobWithIdentity();
+
+    fixture.putJob(createRelease(3));
+    fixture.stopJob("job", true);
+    fixture.putJob(createRelease(4));
+    fixture.changeLeader();
+    fixture.putJob(createRelease(5));
+
+    assertThat(fixture.getJob("job").findTaskVersion(oldTask.getRevision()))
+        .extracting(version -> version.getSpec().getTask().getCommand(0))
+        .isEqualTo("v2");
+    fixture.reportAssignedChanges();
+    scaleJob(2);
+    assertThat(fixture.getJob("job").findTaskVersion(oldTask.getRevision())).isNull();
+  }
+
+  @Test
+  void versionOfAPurgedJobIsNoPartOfTheNewJobsHistory() {
+    Task oldTask = purgeJobWithIdentity();
+
+    fixture.putJob(createRelease(3));
+
+    assertThat(fixture.getJob("job").getHistory())
+        .extracting(JobVersion::getVersion)
+        .containsExactly(1L);
+    assertThat(fixture.getJob("job").findRevision(oldTask.getRevision())).isNull();
+    var revert = RevertJob.newBuilder().setName("job").setVersion(-1);
+    assertThat(fixture.decideCommand(Command.newBuilder().setRevertJob(revert)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
   }
 }

@@ -191,7 +191,8 @@ public final class JobCommands {
         command.getName(),
         command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
         job -> {
-          JobVersion version = job.findVersion(command.getVersion());
+          JobVersion version =
+              command.getVersion() < 0 ? null : job.findVersion(command.getVersion());
           if (version == null) {
             return Results.createError(
                 Code.NOT_FOUND,

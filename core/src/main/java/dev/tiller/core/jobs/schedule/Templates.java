@@ -295,7 +295,7 @@ public final class Templates {
     long scheduledAtMillis = child.record().getScheduledAtMs();
     return scheduledAtMillis != 0
         ? scheduledAtMillis
-        : child.versions().getFirst().getCreatedAtMs();
+        : child.getHistory().getFirst().getCreatedAtMs();
   }
 
   private static String formatSuffix(long scheduledAtMillis) {

@@ -12,13 +12,14 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobVersion.CountOrigin;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
@@ -144,7 +145,33 @@ public final class JobVersions {
     if (old.isVisible() && !sameRevision) {
       job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
-    return appendVersion(proposed, old, write.setJob(job), spec, revision);
+    appendVersion(proposed, old, write.setJob(job), spec, revision);
+    if (existing != null
+        && existing.record().getPurged()
+        && FeatureLevels.hasLevel5(proposed.getState())) {
+      keepPurgedVersions(existing, write);
+    }
+    return write;
+  }
+
+  /** Renumbers below 0 the versions from which the live tasks of {@code purged} get inputs. */
+  private static void keepPurgedVersions(JobState purged, JobWrite.Builder write) {
+    LongSet newerRevisions = new LongArraySet();
+    long number = 0;
+    for (JobVersion version : purged.versions().reversed()) {
+      if (newerRevisions.add(version.getRevision())
+          && mayHaveInputs(version.getSpec().getTask())
+          && isNeededByTask(purged, version)) {
+        write.addPutVersions(version.toBuilder().setVersion(--number).clearDigestOffset());
+      }
+    }
+  }
+
+  /** The files and secrets of {@code packed} may be in its chunks. */
+  private static boolean mayHaveInputs(TaskTemplate packed) {
+    return packed.getHasIdentity()
+        || JobSpecs.hasInputs(packed)
+        || !packed.getContentIds().isEmpty();
   }
 
   /** Returns whether damage has deleted the spec for the slots outside the canaries. */
@@ -271,7 +298,7 @@ public final class JobVersions {
         || job.record().getRunId() != runId) {
       return revision;
     }
-    for (JobVersion version : job.versions().reversed()) {
+    for (JobVersion version : job.getHistory().reversed()) {
       if (version.getSpec().getTask().getContentIds().equals(contentIds)
           && version.getSpec().getDependsOnList().equals(spec.getDependsOnList())
           && JobSpecs.computeRevision(version.getSpec(), runId) == taskRevision
@@ -373,7 +400,12 @@ public final class JobVersions {
   private static JobWrite.Builder appendVersion(
       ProposedState proposed, JobState old, JobWrite.Builder write, JobSpec spec, long revision) {
     Job job = write.getJob();
-    List<JobVersion> versions = old.versions();
+    List<JobVersion> versions = old.getHistory();
+    for (JobVersion version : old.versions()) {
+      if (version.getVersion() < 0 && !isNeededByTask(old, version)) {
+        write.addDeletedVersions(version.getVersion());
+      }
+    }
     write.addPutVersions(
         JobVersion.newBuilder()
             .setVersion(job.getVersion())

@@ -53,7 +53,7 @@ public final class TagChanges {
 
   private static boolean affectsEarlierRevision(JobState job, TagChange change) {
     long revision = job.getCurrentVersion().getRevision();
-    return job.versions().stream()
+    return job.getHistory().stream()
         .anyMatch(version ->
             version.getRevision() != revision
                 && version.getVersion() < change.getVersion()

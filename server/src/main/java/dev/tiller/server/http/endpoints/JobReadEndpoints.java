@@ -138,7 +138,7 @@ public final class JobReadEndpoints {
         state -> {
           JobState job = JobVerifier.verifyDefinition(requireJob(state, exchange.getJobName()));
           return paging.selectByNumber(
-              job.versions().stream(),
+              job.getHistory().stream(),
               version -> -version.getVersion(),
               version -> JobViews.renderVersion(state, job, version, exchange.getVisibility()));
         });

@@ -141,7 +141,7 @@ public final class JobViews {
     Job record = job.record();
     return ((record.hasRollout() && record.getRollout().getStatus() == Rollout.Status.RUNNING)
             || record.getRebalanceSequence() != 0)
-        && job.versions().stream()
+        && job.getHistory().stream()
             .flatMap(version -> version.getSpec().getPlacement().getConstraintsList().stream())
             .anyMatch(constraint -> constraint.getOperator() == Constraint.Operator.REGEXP);
   }
@@ -165,7 +165,7 @@ public final class JobViews {
 
   public static JobRevision renderVersion(
       ClusterState state, JobState job, JobVersion version, Visibility visibility) {
-    int index = job.versions().indexOf(version);
+    int index = job.getHistory().indexOf(version);
     JobSpec spec = state.unpackSpec(version.getSpec());
     return new JobRevision(
         version.getVersion(),
@@ -176,12 +176,12 @@ public final class JobViews {
         index == 0
             ? List.of()
             : JobSpecFormatter.listChanges(
-                state.unpackSpec(job.versions().get(index - 1).getSpec()),
+                state.unpackSpec(job.getHistory().get(index - 1).getSpec()),
                 spec,
                 visibility::filterSpec),
         emptyToNull(version.getTokenName()),
         spec.getRestartId() == version.getVersion(),
-        index == 0 ? 0 : version.getVersion() - job.versions().get(index - 1).getVersion() - 1);
+        index == 0 ? 0 : version.getVersion() - job.getHistory().get(index - 1).getVersion() - 1);
   }
 
   public static JobPlan renderPlan(
