@@ -9,3 +9,4 @@
   A cache in the gateway would not survive a restart or a change of server.
 - **Cost.** Such a version counts toward the state budget until the job's first new version after the task's exit, or its deletion.
 - **Tests.** `JobHistoryTest`: `historyKeepsTheVersionOfAStoppingPredecessor`, `stoppingTaskOfAPurgedJobKeepsItsVersionUntilItHasExited` and `versionOfAPurgedJobIsNoPartOfTheNewJobsHistory`.
+  `IdentityInputsTest.stoppingTaskOfARecreatedJobGetsItsJwtAndTemplates` shows the renewal.

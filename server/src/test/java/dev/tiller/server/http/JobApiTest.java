@@ -114,6 +114,8 @@ class JobApiTest {
   void expectedVersionIsACompareAndSet() {
     JobDefinition job = defineJob("guarded").count(0).build();
     assertThat(execute(Api.putJob(job).withExpectedVersion(0L)))
+        .usingRecursiveComparison()
+        .ignoringFields("runId")
         .isEqualTo(new JobChange("guarded", 1, ChangeOutcome.CREATED, "default"));
     assertThat(execute(Api.putJob(job)).outcome()).isEqualTo(ChangeOutcome.UNCHANGED);
 

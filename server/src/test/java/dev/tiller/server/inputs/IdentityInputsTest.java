@@ -11,6 +11,7 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.RotateSigningKey;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.SigningKey;
+import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.protocol.wire.IdentityStamp;
@@ -92,6 +93,22 @@ class IdentityInputsTest {
 
     assertThat(connection.messages).hasSize(2);
     assertThat(fixture.subscriptions.getChangeVersion("a", task)).isEqualTo(changeVersion);
+  }
+
+  /** N1783. */
+  @Test
+  void stoppingTaskOfARecreatedJobGetsItsJwtAndTemplates() {
+    fixture.finishRollout("a");
+    Connection connection = fixture.subscribeToJob("a");
+    fixture.sendAllInputs();
+    fixture.decideCommand(
+        Command.newBuilder().setStopJob(StopJob.newBuilder().setName("a").setPurge(true)));
+    fixture.putJob("a", "'count':0");
+
+    fixture.advanceBy(6_000);
+
+    assertThat(connection.messages).hasSize(2);
+    assertThat(listPaths(connection)).containsExactly("a.jwt", "b");
   }
 
   @Test
