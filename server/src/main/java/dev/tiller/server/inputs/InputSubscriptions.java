@@ -214,7 +214,7 @@ final class InputSubscriptions {
 
   private @Nullable JobVersion findVersion(String jobName, long revision) {
     JobState job = state.findJob(jobName);
-    return job == null ? null : job.findRevision(revision);
+    return job == null ? null : job.findTaskVersion(revision);
   }
 
   /** Returns the slot of the one task of {@code group}, if a connection still needs its inputs. */
@@ -392,7 +392,7 @@ final class InputSubscriptions {
   }
 
   private static long findVersionAt(JobState job, long wallMillis) {
-    return job.versions().stream()
+    return job.getHistory().stream()
         .filter(version -> version.getCreatedAtMs() < wallMillis)
         .mapToLong(JobVersion::getVersion)
         .max()

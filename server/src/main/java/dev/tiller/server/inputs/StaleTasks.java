@@ -88,6 +88,7 @@ final class StaleTasks {
                   .setRestartJob(
                       RestartJob.newBuilder()
                           .setName(job.name())
+                          .setForChangedInputs(true)
                           .setExpectedVersion(job.record().getVersion()))
                   .build());
     }

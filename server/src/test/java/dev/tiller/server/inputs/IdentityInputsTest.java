@@ -98,6 +98,7 @@ class IdentityInputsTest {
   /** N1783. */
   @Test
   void stoppingTaskOfARecreatedJobGetsItsJwtAndTemplates() {
+    fixture.raiseFeatureLevel(5);
     fixture.finishRollout("a");
     Connection connection = fixture.subscribeToJob("a");
     fixture.sendAllInputs();

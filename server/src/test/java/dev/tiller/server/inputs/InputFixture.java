@@ -144,7 +144,11 @@ final class InputFixture {
   }
 
   void raiseFeatureLevel() {
-    controller.recordClusterInfo(getState().getClusterInfo().getMembersList(), 4);
+    raiseFeatureLevel(4);
+  }
+
+  void raiseFeatureLevel(int level) {
+    controller.recordClusterInfo(getState().getClusterInfo().getMembersList(), level);
   }
 
   /** Starts again without anything that the previous server has seen. */
