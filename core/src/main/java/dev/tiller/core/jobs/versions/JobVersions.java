@@ -460,10 +460,18 @@ public final class JobVersions {
         && first.getOverridesImageStopSignal() == second.getOverridesImageStopSignal();
   }
 
+  /**
+   * A predecessor without a recorded start will normally never run. It counts only if it has
+   * inputs, which it needs if the report of its start is late.
+   */
   private static boolean isNeededByTask(JobState job, JobVersion version) {
     for (Slot slot : job.slots().toList()) {
-      for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
-        if (Slots.getLiveTask(slot, position).getRevision() == version.getRevision()) {
+      if (slot.hasTask() && slot.getTask().getRevision() == version.getRevision()) {
+        return true;
+      }
+      for (Task task : slot.getPredecessorsList()) {
+        if (task.getRevision() == version.getRevision()
+            && (Slots.isStarted(task) || mayHaveInputs(version.getSpec().getTask()))) {
           return true;
         }
       }
