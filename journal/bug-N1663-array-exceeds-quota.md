@@ -9,3 +9,4 @@
   A quota check at each start would break the rule that a quota never delays a task.
 - **Cost.** A change of an array's task size visits its slots once. A change to more, smaller tasks at a full quota gets 409 until the larger ones have exited, as without `parallelism`.
 - **Tests.** `RandomQuotaTest`: one fixed case and 18 of its 40 seeds failed before the fix.
+- **Rerun.** The case on real processes now holds.

@@ -7,3 +7,4 @@
   It uses the function that makes the choice. Keeping every child since the oldest waiting launch would be simpler, but has no bound.
 - **Cost.** The collection of a scheduled child visits the waiters of its template. Each dependent template keeps at most one upstream child for each of its 1,000 waiting launches.
 - **Test.** `DependencyTest.failedChildIsKeptUntilTheWaitingLaunchOfItsTimeHasReadIt`. Its first form passed without the fix, because the child was still the template's last one when it became due.
+- **Rerun.** The case on real processes now holds.

@@ -10,4 +10,6 @@
   A cache in the gateway would not survive a restart or a change of server.
 - **Cost.** Such a version counts toward the state budget until the job's first new version after the task's exit, or its deletion.
 - **Tests.** `JobHistoryTest`: `historyKeepsTheVersionOfAStoppingPredecessor`, `stoppingTaskOfAPurgedJobKeepsItsVersionUntilItHasExited` and `versionOfAPurgedJobIsNoPartOfTheNewJobsHistory`.
-  `IdentityInputsTest.stoppingTaskOfARecreatedJobGetsItsJwtAndTemplates` shows the renewal.
+  `IdentityInputsTest.stoppingTaskOfARecreatedJobGetsItsJwtAndTemplates` and `stoppingTaskGetsItsJwtAfterManyUpdates` show the renewal.
+  `stoppingTaskOfADroppedRevisionGetsNoJwt` (N1401) used N1803 to drop a revision. It now purges the job at feature level 4, with the same assertions.
+- **Rerun.** The case on real processes now holds.

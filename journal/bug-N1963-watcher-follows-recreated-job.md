@@ -7,3 +7,4 @@
   Taking the id from the first poll would have needed no API change, but leaves the race before that poll. The entity tag does not serve, because it also changes in a forced recovery.
 - **Cost.** A few bytes in each idempotency record, from feature level 5. A dispatch has no `run_id`, because the name of its child is not used again.
 - **Tests.** `MockApiTest.watcherDoesNotFollowAnotherRunWithTheSameVersion`, which failed before the fix, and `JobHistoryApiTest.runIdTellsAVersionFromThatOfARecreatedJob`.
+- **Rerun.** The case on real processes now holds.

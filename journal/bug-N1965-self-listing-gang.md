@@ -7,3 +7,4 @@
   gang fits, and supplies the worker of any slot that cannot return. A refusal of such job files would miss a gang in a longer cycle. A first form kept the workers in every restart, but `job restart` is how users rebalance a gang.
 - **Cost.** One stored field. A slot whose capacity another job has taken moves, which causes one more restart.
 - **Tests.** `GangTest.restartForChangedInputsKeepsTheAddressOfEachSlot` failed before the fix. `restartLeavesAWorkerThatIsDrainedDuringTheStop` covers the fallback.
+- **Rerun.** The case on real processes now holds.

@@ -25,6 +25,8 @@ import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityInputsTest {
   private static final String IDENTITY_FILE =
@@ -208,15 +210,37 @@ class IdentityInputsTest {
     Task task = fixture.getTasks("large").getFirst();
     Connection connection = fixture.subscribeToJob("large");
     fixture.sendAllInputs();
-    for (int revision = 1; revision <= 20; revision++) {
-      putLargeJob(revision);
-    }
+    // Below feature level 5, a new job drops all versions of the purged one.
+    fixture.decideCommand(
+        Command.newBuilder().setStopJob(StopJob.newBuilder().setName("large").setPurge(true)));
+    putLargeJob(1);
     assertThat(fixture.getTasks("large")).anyMatch(live -> live.getId() == task.getId());
-    assertThat(fixture.getState().findJob("large").findRevision(task.getRevision())).isNull();
+    assertThat(fixture.getState().findJob("large").findTaskVersion(task.getRevision())).isNull();
 
     fixture.advanceBy(5_000);
 
     assertThat(connection.messages).hasSize(1);
+  }
+
+  /** N1803, and N1783 with a template that is stored in chunks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stoppingTaskGetsItsJwtAfterManyUpdates(boolean isPurged) {
+    fixture.raiseFeatureLevel(5);
+    putLargeJob(0);
+    Connection connection = fixture.subscribeToJob("large");
+    fixture.sendAllInputs();
+    if (isPurged) {
+      fixture.decideCommand(
+          Command.newBuilder().setStopJob(StopJob.newBuilder().setName("large").setPurge(true)));
+    }
+    for (int revision = 1; revision <= 20; revision++) {
+      putLargeJob(revision);
+    }
+
+    fixture.advanceBy(5_000);
+
+    assertThat(connection.messages).hasSize(2);
   }
 
   private void putLargeJob(int revision) {
