@@ -103,7 +103,9 @@ public final class FinishedJobs {
       return true;
     }
     JobWrite.Builder write = JobWrite.newBuilder().setName(name);
-    if (isAwaited(name) || isLastChild(name) || Templates.isNeededByLaunch(proposed.getState(), job)) {
+    if (isAwaited(name)
+        || isLastChild(name)
+        || Templates.isNeededByLaunch(proposed.getState(), job)) {
       // Its next pass adds it again.
       queue.markDirtyAfter(name, RECHECK_MILLIS);
     } else if (job.slots().size() <= JobEdit.MAX_SLOT_COUNT

@@ -255,7 +255,8 @@ class GangTest {
 
   private void restartForChangedInputs() {
     fixture.decideCommand(
-        Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName("gang").setForChangedInputs(true)));
+        Command.newBuilder()
+            .setRestartJob(RestartJob.newBuilder().setName("gang").setForChangedInputs(true)));
   }
 
   private List<String> listAddresses() {

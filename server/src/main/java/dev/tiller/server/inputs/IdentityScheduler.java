@@ -164,7 +164,8 @@ final class IdentityScheduler {
     Task task = assigned == null ? null : Slots.findTask(assigned.slot(), entry.taskId);
     JobState job = state.findJob(entry.jobName);
     // A stopping task can outlive its revision, and with it the content of its template.
-    JobVersion version = job == null || task == null ? null : job.findTaskVersion(task.getRevision());
+    JobVersion version =
+        job == null || task == null ? null : job.findTaskVersion(task.getRevision());
     if (assigned == null || task == null || version == null || !environment.isLeased(state, task)) {
       boolean delaysStart = task != null && !Slots.isStarted(task);
       waitUntil(entry, nowMillis + (delaysStart ? 0 : RENEWAL_RETRY_MILLIS));
