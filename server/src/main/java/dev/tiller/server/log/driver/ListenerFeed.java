@@ -52,7 +52,10 @@ final class ListenerFeed {
   private boolean isSuspended;
   private List<Member> members = List.of();
   private long membershipIndex;
-  private long leaderTerm;
+  private volatile long leaderTerm;
+
+  /** The last term whose leadership the listener has got. Only for the apply thread. */
+  private long announcedTerm;
 
   // Confined to the apply thread.
   private long installedSnapshotCount;
@@ -164,14 +167,24 @@ final class ListenerFeed {
 
   void grantLeadership(long term, long epoch) {
     leaderTerm = term;
-    queueCall(() -> listener.onLeadershipAcquired(term, epoch));
+    queueCall(() -> {
+      // After a stall of this thread, the term may have ended.
+      if (leaderTerm == term) {
+        announcedTerm = term;
+        listener.onLeadershipAcquired(term, epoch);
+      }
+    });
   }
 
   void revokeLeadership() {
     long term = leaderTerm;
     if (term != 0) {
       leaderTerm = 0;
-      queueCall(() -> listener.onLeadershipLost(term));
+      queueCall(() -> {
+        if (announcedTerm == term) {
+          listener.onLeadershipLost(term);
+        }
+      });
     }
   }
 
