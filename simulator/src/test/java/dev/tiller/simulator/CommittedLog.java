@@ -82,6 +82,10 @@ final class CommittedLog {
     return leaderTerms.size();
   }
 
+  Set<Long> getLeaderTerms() {
+    return Set.copyOf(leaderTerms);
+  }
+
   int getLastIndex() {
     return records.isEmpty() ? 0 : Math.toIntExact(records.lastKey());
   }
@@ -234,7 +238,9 @@ final class CommittedLog {
     Entry.Builder decisions = entry.toBuilder().clearTransactions();
     for (Transaction transaction : entry.getTransactionsList()) {
       List<IdempotencyRecord> keys = transaction.getIdempotencyRecordsList();
-      if (keys.isEmpty() || !keys.stream().allMatch(isCopy)) {
+      if (keys.isEmpty()
+          || !keys.stream().allMatch(isCopy)
+          || transaction.toBuilder().clearIdempotencyRecords().build().getSerializedSize() > 0) {
         decisions.addTransactions(transaction);
       }
     }

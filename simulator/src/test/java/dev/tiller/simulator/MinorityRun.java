@@ -4,7 +4,9 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One seed of five servers with round trips of 3 ms, under a stream of writes: one or two get a
@@ -32,6 +34,7 @@ final class MinorityRun {
 
   private final Cluster cluster;
   private final List<Server> healthyServers;
+  private final Set<Long> leaderTerms = new HashSet<>();
   private int writeCount;
 
   private MinorityRun(long seed) {
@@ -93,7 +96,7 @@ final class MinorityRun {
   /** Sends writes for {@code durationNanos}, and waits for their answers. */
   private Latencies measureLatencies(long durationNanos) {
     EventQueue events = cluster.events;
-    int leaderCount = cluster.committedLog.getLeaderCount();
+    int leaderCount = countLeaders();
     long endNanos = events.getNowNanos() + durationNanos;
     long committedNanos = events.getNowNanos();
     long maxWaitNanos = 0;
@@ -113,6 +116,7 @@ final class MinorityRun {
               each -> cluster.clients.sendWrite(each.write(), events.drawElement(healthyServers)));
       long sequence = cluster.getState().getSequence();
       cluster.runFor(WRITE_INTERVAL_NANOS);
+      var _ = countLeaders();
       long nowNanos = events.getNowNanos();
       maxGapNanos = Math.max(maxGapNanos, nowNanos - committedNanos);
       committedNanos = cluster.getState().getSequence() > sequence ? nowNanos : committedNanos;
@@ -123,8 +127,17 @@ final class MinorityRun {
       pending.removeIf(each -> each.write().result != null);
     }
     return new Latencies(
-        maxWaitNanos / MILLISECOND,
-        maxGapNanos / MILLISECOND,
-        cluster.committedLog.getLeaderCount() - leaderCount);
+        maxWaitNanos / MILLISECOND, maxGapNanos / MILLISECOND, countLeaders() - leaderCount);
+  }
+
+  /** A stuck replica learns of its election only when it resumes, so this also asks the logs. */
+  private int countLeaders() {
+    leaderTerms.addAll(cluster.committedLog.getLeaderTerms());
+    for (Server server : cluster.servers) {
+      if (server.isUp() && server.getLog().getStatus().leaderId() == server.id) {
+        leaderTerms.add(server.getLog().getStatus().term());
+      }
+    }
+    return leaderTerms.size();
   }
 }

@@ -46,6 +46,9 @@ class RandomBudgetTest {
   private final ControllerFixture fixture = fleet.fixture;
   private final Random random = new Random();
 
+  /** Separate, so that the seeds keep their sequences of commands. */
+  private final Random exportRandom = new Random();
+
   static IntStream listSeeds() {
     // The further seeds revert a job during a restart.
     return IntStream.concat(
@@ -57,6 +60,7 @@ class RandomBudgetTest {
   @MethodSource("listSeeds")
   void growthStaysWithinTheBudgetAndReductionsPass(int seed) throws IOException {
     random.setSeed(seed);
+    exportRandom.setSeed(seed);
     fleet.portCountPerWorker = 100;
     fleet.addWorkers(3, 100_000, "dc1");
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -233,8 +237,10 @@ class RandomBudgetTest {
     spec.addAffinities(Affinity.newBuilder().setJobName(drawText()).setWeight(1));
     if (random.nextBoolean()) {
       spec.getExportBuilder().setPortName("http").addRoutes(drawText()).addNamespaces(drawText());
-      spec.getExportBuilder().addClaimedRoutes(name + "/" + drawText());
-      for (int index = random.nextInt(3); index > 0; index--) {
+      spec.getExportBuilder()
+          .addClaimedRoutes(
+              name + "/" + "x".repeat(exportRandom.nextInt(250)) + exportRandom.nextInt(3));
+      for (int index = exportRandom.nextInt(3); index > 0; index--) {
         spec.getExportBuilder().addNamespaces("proxy" + index);
       }
     }

@@ -8,6 +8,7 @@ import dev.tiller.server.log.driver.ReplicatedLog.LogStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Decides from the {@link HealthTable} which servers this one reports, whether it leaves service,
@@ -21,6 +22,8 @@ final class HealthPolicy {
   private final LeaderReplacementBackoff backoff = new LeaderReplacementBackoff();
   private int leaderId;
   private long silenceHoldEndNanos;
+  // The last time at which no peer found this server slow, or it handed its leadership over.
+  private long unsuspectedNanos;
   private List<Integer> silentIds = List.of();
   private List<Integer> slowIds = List.of();
 
@@ -29,6 +32,7 @@ final class HealthPolicy {
     this.table = table;
     this.exclusionLimit = exclusionLimit;
     silenceHoldEndNanos = nowNanos;
+    unsuspectedNanos = nowNanos;
     exclusion = new SlowExclusion(nowNanos);
   }
 
@@ -126,6 +130,33 @@ final class HealthPolicy {
             slowIds.contains(id)
                 || ((leader.isSilent() || id == leaderId) && silentIds.contains(id)),
             peer -> peer.reportsFaulty(id));
+  }
+
+  /**
+   * Returns the follower to which this server, if it leads, must hand over, or 0. Followers that do
+   * not hear each other form no majority, so a leader whose probes of all of them fail counts
+   * itself, once they have had their time.
+   */
+  int pollHandoverTarget(List<Integer> successorIds, long nowNanos) {
+    Predicate<PeerHealth> findsLeaderSlow =
+        peer -> peer.report.getSlowServerIdsList().contains(serverId);
+    if (leaderId != serverId || table.getPeers().stream().noneMatch(findsLeaderSlow)) {
+      unsuspectedNanos = nowNanos;
+    }
+    if (nowNanos - unsuspectedNanos < Timeouts.RESPONSIVE_NANOS
+        || !table.isSharedByMajority(true, findsLeaderSlow)
+        || !table.getPeers().stream()
+            .allMatch(peer -> peer.isSilent() || (peer.isSlow() && peer.hasProbeFailed()))) {
+      return 0;
+    }
+    for (int id : successorIds) {
+      PeerHealth peer = table.findPeer(id);
+      if (peer != null && findsLeaderSlow.test(peer)) {
+        unsuspectedNanos = nowNanos;
+        return id;
+      }
+    }
+    return 0;
   }
 
   /** A server leads better once its code is compiled, which takes up to about a minute. */

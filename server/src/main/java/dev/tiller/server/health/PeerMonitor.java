@@ -3,6 +3,7 @@ package dev.tiller.server.health;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.Operation;
 import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.context.NodeContext;
@@ -212,6 +213,12 @@ public final class PeerMonitor {
       context.getLog().setCampaignOrder(view.successorIds());
     }
     rejectLeaderIfFaulty(nowNanos);
+    int targetId = policy.pollHandoverTarget(view.successorIds(), nowNanos);
+    if (targetId != 0 && log.leaderId() == context.serverId()) {
+      LOG.warn("a majority that includes this leader finds it slow: successorId={}", targetId);
+      var _ =
+          context.getLog().submitOperation(log.term(), new Operation.TransferLeadership(targetId));
+    }
   }
 
   /** Rounds to the nearest tick. */

@@ -52,10 +52,7 @@ final class ListenerFeed {
   private boolean isSuspended;
   private List<Member> members = List.of();
   private long membershipIndex;
-  private volatile long leaderTerm;
-
-  /** The last term whose leadership the listener has got. Only for the apply thread. */
-  private long announcedTerm;
+  private long leaderTerm;
 
   // Confined to the apply thread.
   private long installedSnapshotCount;
@@ -167,24 +164,14 @@ final class ListenerFeed {
 
   void grantLeadership(long term, long epoch) {
     leaderTerm = term;
-    queueCall(() -> {
-      // After a stall of this thread, the term may have ended.
-      if (leaderTerm == term) {
-        announcedTerm = term;
-        listener.onLeadershipAcquired(term, epoch);
-      }
-    });
+    queueCall(() -> listener.onLeadershipAcquired(term, epoch));
   }
 
   void revokeLeadership() {
     long term = leaderTerm;
     if (term != 0) {
       leaderTerm = 0;
-      queueCall(() -> {
-        if (announcedTerm == term) {
-          listener.onLeadershipLost(term);
-        }
-      });
+      queueCall(() -> listener.onLeadershipLost(term));
     }
   }
 
